@@ -59,12 +59,13 @@ inline auto fields(Totals& r) {
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }
 inline auto fields(Place& r) { return std::tie(r.lat_deg, r.lon_deg); }
+inline auto fields(AppPlace& r) { return std::tie(r.name, r.endpoint); }
 inline auto fields(RunHeader& r) {
   return std::tie(r.run, r.start_unix_ns, r.offline, r.hosts, r.host_of_satellite, r.host_of_endpoint, r.name,
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
-                  r.has_controller, r.fleets);
+                  r.has_controller, r.fleets, r.apps);
 }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
@@ -76,7 +77,7 @@ inline auto fields(UserSecond& r) {
                   t.timeouts, t.round_trips, t.round_trips_us, t.objects_begun, t.objects, t.objects_us,
                   t.video_kbps, t.stalls, t.stalls_ms, t.first_bin, t.bins, r.playbacks);
 }
-inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
+inline auto fields(NodeTable& r) { return std::tie(r.nodes, r.time); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }
 inline auto fields(Stop& r) { return std::tie(r.reason, r.time, r.message, r.is_after_work); }
 inline auto fields(AppExit& r) {

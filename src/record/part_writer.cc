@@ -179,7 +179,7 @@ struct PartWriter::State {
   MessageQueue queue;
   RecordLanes lanes;
   std::atomic<uint64_t> lost{0};
-  std::atomic<RunTime> vouched{kNever};
+  std::atomic<RunTime> vouched{kNever}, stop_time{kNever};
   std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
@@ -225,6 +225,15 @@ void PartWriter::vouch_for_entries(RunTime time) noexcept { state_->vouched = ti
 void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {
   state_->push<Capture>(bytes_of(CaptureHead{endpoint, time}), packet);
 }
+
+// It stays out of facts(), which hosts keep sending each other.
+void PartWriter::note(const AppExit& exit) {
+  const std::scoped_lock lock(state_->writing);
+  if (!state_->closed) state_->encoder.add(exit);
+}
+
+RunTime PartWriter::stop_time() const noexcept { return state_->stop_time.load(std::memory_order_relaxed); }
+void PartWriter::stop_at(RunTime time) { state_->stop_time = std::min(time, stop_time()); }
 
 void PartWriter::append(const Record& record) { append_all({&record, 1}); }
 

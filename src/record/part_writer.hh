@@ -47,7 +47,11 @@ class PartWriter final : public Recorder {
   void vouch_for_entries(RunTime time) noexcept override;
   void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept override;
   void describe(const Platform& platform) override { append(platform); }
-  void report(const AppExit& failure) override { append(failure); }
+  void report(const AppExit& exit) override { append(exit); }
+  void note(const AppExit& exit) override;
+  RunTime stop_time() const noexcept override;
+  // For one thread.
+  void stop_at(RunTime time);
 
   // For the rest: RunHeader, Checkpoint (the engine's totals plus the edge's), NodeTable, PeerLoss, Stop,
   // AppExit and Usage. Never lost: it returns once the sink has had this record and all that were queued.

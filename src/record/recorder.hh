@@ -29,8 +29,12 @@ class Recorder {
   virtual void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept = 0;
   // Once, as a host's endpoints start. Unlike the rest, it may wait.
   virtual void describe(const Platform& /*platform*/) {}
-  // As soon as an application has failed. It may wait too.
-  virtual void report(const AppExit& /*failure*/) {}
+  // As soon as an application has ended. These may wait too. Other hosts and clients hear of what is
+  // reported.
+  virtual void report(const AppExit& /*exit*/) {}
+  virtual void note(const AppExit& /*exit*/) {}
+  // When the run was stopped, once this host has heard.
+  virtual RunTime stop_time() const noexcept { return kNever; }
 };
 
 }  // namespace skein

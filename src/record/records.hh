@@ -198,6 +198,9 @@ struct Checkpoint {
 struct NodeTotals {
   NodeId node{};
   uint64_t packets = 0, bytes = 0, queue_full = 0, no_link = 0;
+
+  static constexpr std::array kCounts{&NodeTotals::packets, &NodeTotals::bytes, &NodeTotals::queue_full,
+                                      &NodeTotals::no_link};
 };
 
 }  // namespace skein

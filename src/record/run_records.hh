@@ -24,7 +24,12 @@ struct Place {
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
-inline constexpr uint32_t kPartFormat = 7;
+inline constexpr uint32_t kPartFormat = 8;
+
+struct AppPlace {
+  std::string name;
+  EndpointId endpoint{};
+};
 
 // Enough to read every other record without the scenario. Every host writes the same one, before run time 0.
 // describe_network() in results/merge/describe.hh fills the second half.
@@ -53,13 +58,16 @@ struct RunHeader {
   std::vector<UserEntry> user_entries;
   bool record_loads = false, has_controller = false;
   std::vector<std::string> fleets;  // Their names. Parts before format 7 have none.
+  std::vector<AppPlace> apps;       // Those that are to run. Parts before format 8 have none.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
 
-// Replaces any earlier table of this host. It is large, so write it every ten seconds or so, and at the end.
+// What a host has counted since its last table, up to its Checkpoint of `time`. A count that has fallen
+// wraps. Before format 8 it has totals, which replace the earlier ones, and no time.
 struct NodeTable {
   std::vector<NodeTotals> nodes;
+  RunTime time{};
 };
 
 // This host has cut a peer for good.
@@ -95,8 +103,9 @@ struct AppExit {
   bool failed = false;
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
-  Nanos start_late{0};  // How long past its start it waited, whether or not it then began.
-  std::string cause;    // Why skein failed it, whatever its status.
+  Nanos start_late{0};   // How long past its start it waited, whether or not it then began.
+  std::string cause;     // Why skein failed it, whatever its status.
+  bool is_lost = false;  // With its host, before its end was recorded. Only in a summary.
 };
 
 // This host's disk did not take the applications' files, which stay in `folder`; or, with no folder, the

@@ -22,16 +22,22 @@ class WatchedBucket {
   explicit WatchedBucket(bool is_own_link = false) : is_own_link_(is_own_link) {}
 
   bool has_users() const { return !users_.empty(); }
-  void note(const Arrival& arrival);
+  // Nothing counts from the run's `stop` on, once that is known.
+  void note(const Arrival& arrival, RunTime stop);
   // These two are for a packet that came then, in this epoch.
-  void note_drop(RunTime came) { sample_.queue_full += came >= sample_.time ? 1 : 0; }
+  void note_drop(RunTime came) { sample_.queue_full += has_counted(came) ? 1 : 0; }
   void note_wait(RunTime came, Nanos wait) {
-    if (came >= sample_.time) sample_.backlog = std::max(sample_.backlog, wait);
+    if (has_counted(came)) sample_.backlog = std::max(sample_.backlog, wait);
   }
 
-  // Writes the rows of the epoch that ends then.
+  // Writes the rows of the epoch that ends then, or of the part of it before the run's stop.
   void record(Recorder& recorder, RunTime end) const;
   void begin_epoch(RunTime start, double rate_bps);
+
+  // Its users, for a queue that changes hands between epochs.
+  void pack_users(std::string& bytes) const;
+  // False if they are malformed.
+  bool take_users(std::string_view& bytes);
 
  private:
   struct User {
@@ -40,7 +46,10 @@ class WatchedBucket {
     NodeId node{}, bucket_to{};
   };
 
+  bool has_counted(RunTime came) const { return came >= sample_.time && came < first_uncounted_; }
+
   bool is_own_link_;
+  RunTime last_counted_{}, first_uncounted_ = kNever;
   BucketSample sample_;
   std::map<std::pair<NodeId, NodeId>, User> users_;
 };

@@ -24,7 +24,7 @@ constexpr Nanos kLookInterval = std::chrono::milliseconds{200};
 // Past this the run begins without the rest, since a shell may be stuck on a dead file system.
 constexpr Nanos kLongestWaitForShell = std::chrono::seconds{10};
 constexpr size_t kLongestPiece = 100'000;  // Of a command, in one variable.
-// Hosts keep telling each other of these. Any more are recorded at the end.
+// Hosts keep telling each other of these. Any more are only recorded.
 constexpr size_t kMostEarlyFailures = 32;
 
 class Guest final : public GuestProcess {
@@ -180,12 +180,13 @@ void Applications::look_at(std::span<Job> started) {
     job.gate.value().passed(setup_.clock);
     if (!job.process.value().has_ended()) continue;
     const AppOutcome& outcome = outcome_of(job);
-    if (!job.app->ends_run && (!outcome.failed || ++failures_reported_ > kMostEarlyFailures)) continue;
-    setup_.recorder.report({.name = outcome.name,
-                            .endpoint = outcome.endpoint,
-                            .status = outcome.status,
-                            .failed = outcome.failed,
-                            .start_late = outcome.start_late});
+    const AppExit exit{.name = outcome.name,
+                       .endpoint = outcome.endpoint,
+                       .status = outcome.status,
+                       .failed = outcome.failed,
+                       .start_late = outcome.start_late};
+    const bool is_news = job.app->ends_run || (outcome.failed && ++failures_reported_ <= kMostEarlyFailures);
+    is_news ? setup_.recorder.report(exit) : setup_.recorder.note(exit);
   }
 }
 

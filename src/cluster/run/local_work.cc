@@ -5,13 +5,6 @@
 #include "base/core_times.hh"
 
 namespace skein {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Nanos kNodeTableInterval = 5s;
-
-}  // namespace
 
 // Offline, the engine runs on past the end for as long as it is left to, which means nothing.
 RunTime LocalWork::now() const {
@@ -35,6 +28,7 @@ bool LocalWork::keep_records(RunTime end) {
   failures_.check();
   sky_->record_moves(progress());  // Even after a stop, since packets still drain through the moved planes.
   sky_->note_pace();
+  shard_->end_notices_of(sky_->taken_down() & ~only(self_));
   hurry_long_drain();
   while (const std::optional<LoggedAnswer> answer = sky_->answers().take_recorded(progress()))
     part_.writer().append(*answer);
@@ -57,17 +51,15 @@ bool LocalWork::record_seconds(RunTime end) {
   record_waits(end);
   record_loads(end);
   for (const UserSecond& second : shard_->engine().take_user_seconds()) part_.writer().append(second);
-  bool recorded = false;
+  std::optional<RunTime> recorded;
   for (const Checkpoint& checkpoint : shard_->engine().take_checkpoints()) {
     if (plan_.offline && checkpoint.time >= end) break;
     part_.writer().append(Checkpoint{checkpoint.time, shard_->with_edge(checkpoint.totals, checkpoint.time)});
-    if (checkpoint.time.time_since_epoch() % kNodeTableInterval == 0s) {
-      part_.writer().append(NodeTable{shard_->engine().node_totals()});
-    }
     record_usage();
-    recorded = true;
+    recorded = checkpoint.time;
   }
-  return recorded;
+  if (recorded) part_.writer().append(NodeTable{shard_->engine().take_node_counts(), *recorded});
+  return recorded.has_value();
 }
 
 void LocalWork::record_waits(RunTime end) {

@@ -84,7 +84,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   record_seconds(end);
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});
-  writer.append(NodeTable{shard_->engine().node_totals()});
+  writer.append(NodeTable{shard_->engine().take_node_counts(), finished_at_});
   part_.save_app_files(unwritten);
   peers_.mirror_feed().catch_up();
 }

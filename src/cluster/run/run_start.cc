@@ -103,6 +103,7 @@ void LocalWork::build() {
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;
   header_.offline = plan_.offline;
+  if (plan_.offline) header_.apps.clear();
   if (plan_.replay) {
     header_.replay_of = plan_.replay->run;
     header_.replay_stop = plan_.replay->stop;

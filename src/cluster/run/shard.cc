@@ -92,7 +92,10 @@ Shard::Shard(const ShardSetup& setup)
       fence_(setup.tenure),
       engine_(engine_setup(setup, fence_)),
       cursor_(engine_.timeline()) {
-  if (setup.plan.replay) engine_.stop_traffic(layout_.end);
+  if (setup.plan.replay) {
+    part_.stop_at(layout_.end);
+    engine_.stop_traffic(layout_.end);
+  }
   // Even with no packets to replay, it records the endpoints' handovers and links.
   if (setup.plan.replay || (setup.plan.offline && layout_.network.endpoints() > 0)) {
     replay_edge_.emplace(
@@ -177,6 +180,7 @@ void Shard::refuse_guests() {
 
 void Shard::stop_traffic(RunTime time) {
   end_ = std::min(end_, std::max(time, RunTime{Nanos{1}}));
+  part_.stop_at(time);
   engine_.stop_traffic(time);
   if (replay_edge_) replay_edge_->close_entry();
 }
@@ -184,7 +188,13 @@ void Shard::stop_traffic(RunTime time) {
 void Shard::lose(HostId peer) {
   paths_.lose(peer);
   engine_.lose(peer);
-  if (edge_) edge_->lose(peer);
+  end_notices_of(only(peer));
+}
+
+void Shard::end_notices_of(HostSet hosts) {
+  if (!edge_) return;
+  for (const HostId host : hosts_in(hosts & ~without_notices_)) edge_->lose(host);
+  without_notices_ |= hosts;
 }
 
 // Offline, a packet ends as soon as its last hop is booked, which may be long before that hop's epoch.

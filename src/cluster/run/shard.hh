@@ -73,6 +73,8 @@ class Shard {
   void stop_traffic(RunTime time);
   // As Engine::lose. No route through that peer's nodes is shown from now on.
   void lose(HostId peer);
+  // Of those hosts' endpoints. The log may take a host down that this one still reaches.
+  void end_notices_of(HostSet hosts);
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
   bool is_fenced() const { return edge_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
@@ -102,7 +104,8 @@ class Shard {
 
   const ShardLayout& layout_;
   const RunClock& clock_;
-  const PartWriter& part_;
+  PartWriter& part_;
+  HostSet without_notices_ = 0;
   std::vector<std::string> environment_;
   mutable Fence fence_;
   Engine engine_;

@@ -17,8 +17,8 @@ void BucketWatch::adopt(const Epoch& epoch) {
   record();
   epoch_ = &epoch;
   epoch_end_ = epoch.end;
-  // In a new slot the buckets may be another worker's.
-  if (epoch.start == epoch.slot->start || epoch.start >= run_end_) watched_.clear();
+  if (epoch.start == epoch.slot->start) begin_slot(*epoch.slot);
+  if (epoch.start >= run_end_) watched_.clear();
   for (auto at = watched_.begin(); at != watched_.end();) {
     const auto [node, bucket_to] = at->first;
     at->second.begin_epoch(epoch.start, buckets_.limiter_between(node, bucket_to).rate_bps());
@@ -29,6 +29,17 @@ void BucketWatch::adopt(const Epoch& epoch) {
     buckets_.take_care(node);
     ++at;
   }
+}
+
+void BucketWatch::begin_slot(const Slot& slot) {
+  WatchStore::Watched kept;
+  if (std::exchange(slot_, slot.number_without_moves) == slot.number_without_moves) {
+    for (const auto& [ends, watched] : buckets_.watches().passed_into(slot)) {
+      if (buckets_.runs(slot, keeper_of_bucket(network_, ends.first, ends.second)))
+        kept.emplace(ends, watched);
+    }
+  }
+  watched_ = std::move(kept);
 }
 
 std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, uint32_t bytes,
@@ -82,7 +93,8 @@ void BucketWatch::note(const Arrival& arrival) {
     buckets_.take_care(arrival.node);
   }
   found->second.note({arrival.reached, arrival.bytes, arrival.backlog, arrival.limiter.rate_bps(),
-                      is_of_pair ? arrival.real : nullptr, arrival.node, arrival.bucket_to});
+                      is_of_pair ? arrival.real : nullptr, arrival.node, arrival.bucket_to},
+                     recorder_.stop_time());
   if (arrival.is_dropped) found->second.note_drop(arrival.reached);
 }
 

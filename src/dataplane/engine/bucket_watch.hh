@@ -13,7 +13,11 @@ namespace skein {
 class BucketWatch {
  public:
   BucketWatch(const Network& network, Recorder& recorder, Buckets& buckets)
-      : network_(network), recorder_(recorder), buckets_(buckets), run_end_(network.scenario().duration) {}
+      : network_(network),
+        recorder_(recorder),
+        buckets_(buckets),
+        run_end_(network.scenario().duration),
+        watched_(buckets.watches().of_worker(buckets.worker())) {}
 
   // Records the epoch that has ended. Call it after Buckets::adopt().
   void adopt(const Epoch& epoch);
@@ -43,6 +47,7 @@ class BucketWatch {
     bool is_dropped = false;
   };
 
+  void begin_slot(const Slot& slot);
   void note(const Arrival& arrival);
 
   const Network& network_;
@@ -50,8 +55,9 @@ class BucketWatch {
   Buckets& buckets_;
   RunTime run_end_;
   const Epoch* epoch_ = nullptr;
-  RunTime epoch_end_{};  // Kept apart, since an epoch may be recycled before the next is adopted.
-  std::map<Ends, WatchedBucket> watched_;
+  RunTime epoch_end_{};           // Kept apart, since an epoch may be recycled before the next is adopted.
+  std::optional<uint32_t> slot_;  // Its number without moves.
+  WatchStore::Watched& watched_;
 };
 
 }  // namespace skein

@@ -31,7 +31,7 @@ bool has_older_tokens(EpochCursor& cursor, RunTime now, NodeId from, NodeId to, 
 
 }  // namespace
 
-BucketStore::BucketStore(const Network& network, unsigned workers) : loads(workers) {
+BucketStore::BucketStore(const Network& network, unsigned workers) : loads(workers), watches(workers) {
   for (unsigned worker = 0; worker < workers; ++worker) {
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());
@@ -353,6 +353,13 @@ LinkTally Buckets::passed_by(NodeId router) const {
 void Buckets::make_room_to_count(size_t hops) {
   if (uncounted_hops_ + hops > RouterState::kMostPackets) count_all();
   uncounted_hops_ += hops;
+}
+
+void Buckets::count_lately_used() {
+  for (uint32_t word = 0; word < refreshed_.size(); ++word) {
+    for (uint64_t bits = refreshed_[word]; bits != 0; bits &= bits - 1)
+      count(word * 64 + std::countr_zero(bits));
+  }
 }
 
 void Buckets::count_all() {

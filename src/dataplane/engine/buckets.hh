@@ -6,6 +6,7 @@
 
 #include "dataplane/engine/load_store.hh"
 #include "dataplane/engine/router_counts.hh"
+#include "dataplane/engine/watch_store.hh"
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
@@ -88,6 +89,11 @@ struct alignas(64) LinkState {
 };
 static_assert(sizeof(RouterState) == 32 && sizeof(LinkState) == 64);
 
+// A gateway's uplink lives with the satellite that it reaches.
+inline NodeId keeper_of_bucket(const Network& network, NodeId from, NodeId to) {
+  return network.is_satellite(from) ? from : to;
+}
+
 // Every bucket between routers on one host. In any one slot each belongs to one worker: a satellite's own
 // bucket, its links and the gateway uplinks that reach it. They change hands only between slots, when every
 // worker has finished the old slot and none has run the new.
@@ -101,6 +107,7 @@ struct BucketStore {
   std::array<HugeArray<LinkState>, 2> links;
   uint32_t most_links = 0;
   LoadStore loads;
+  WatchStore watches;
 };
 
 // One worker's buckets.
@@ -171,9 +178,19 @@ class Buckets {
   void make_room_to_count(size_t hops);
   // Otherwise a router's packets are counted when it is next refreshed.
   void count_all();
+  // The same for those that have had packets in this epoch.
+  void count_lately_used();
+  // For a packet that has passed the router, and must do so again to find another link.
+  void count_return(NodeId router, uint32_t bytes) {
+    RouterCounts& counts = store_.counts[worker_][index_of(router)];
+    counts.returned_packets.add(1);
+    counts.returned_bytes.add(bytes);
+  }
   // All that this worker has taken through that router's own bucket.
   LinkTally passed_by(NodeId router) const;
   LoadStore& loads() { return store_.loads; }
+  WatchStore& watches() { return store_.watches; }
+  unsigned worker() const { return worker_; }
 
  private:
   // A link, as a packet meets it in this epoch.

@@ -112,6 +112,17 @@ struct Engine::Parts {
     return totals;
   }
 
+  NodeTotals totals_of(uint32_t router) const {
+    NodeTotals totals{NodeId{router}};
+    for (const HugeArray<RouterCounts>& counts : buckets.counts) {
+      totals.packets += counts[router].packets.get();
+      totals.bytes += counts[router].bytes.get();
+      totals.queue_full += counts[router].queue_full.get();
+      totals.no_link += counts[router].no_link.get();
+    }
+    return totals;
+  }
+
   void audit_packets() {
     Census census;
     for (unsigned number = 0; number < workers.size(); ++number) {
@@ -163,6 +174,7 @@ struct Engine::Parts {
   TasksDone tasks_done;
   std::deque<Thread> scheduler;
   std::vector<Task*> tasks;
+  std::vector<NodeTotals> nodes_taken = std::vector<NodeTotals>(setup.network.routers());
   bool carries_frames = false;  // One of the tasks does.
   std::atomic<bool> finishing{false};
   std::vector<std::jthread> threads;
@@ -256,14 +268,23 @@ Effort Engine::take_effort() {
 std::vector<NodeTotals> Engine::node_totals() const {
   std::vector<NodeTotals> all;
   for (uint32_t router = 0; router < parts_->setup.network.routers(); ++router) {
-    NodeTotals totals{NodeId{router}};
-    for (const HugeArray<RouterCounts>& counts : parts_->buckets.counts) {
-      totals.packets += counts[router].packets.get();
-      totals.bytes += counts[router].bytes.get();
-      totals.queue_full += counts[router].queue_full.get();
-      totals.no_link += counts[router].no_link.get();
-    }
+    const NodeTotals totals = parts_->totals_of(router);
     if (totals.packets + totals.queue_full + totals.no_link > 0) all.push_back(totals);
+  }
+  return all;
+}
+
+std::vector<NodeTotals> Engine::take_node_counts() {
+  std::vector<NodeTotals> all;
+  for (uint32_t router = 0; router < parts_->setup.network.routers(); ++router) {
+    NodeTotals now = parts_->totals_of(router);
+    for (const HugeArray<RouterCounts>& counts : parts_->buckets.counts) {
+      now.packets -= counts[router].returned_packets.get();
+      now.bytes -= counts[router].returned_bytes.get();
+    }
+    const NodeTotals before = std::exchange(parts_->nodes_taken[router], now);
+    for (const auto count : NodeTotals::kCounts) now.*count -= before.*count;
+    if ((now.packets | now.bytes | now.queue_full | now.no_link) != 0) all.push_back(now);
   }
   return all;
 }

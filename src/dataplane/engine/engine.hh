@@ -70,6 +70,8 @@ class Engine {
   Effort take_effort();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().
   std::vector<NodeTotals> node_totals() const;
+  // What has been counted since the last call. A packet that waited for a link in vain counts once.
+  std::vector<NodeTotals> take_node_counts();
 
  private:
   struct Parts;

@@ -304,7 +304,10 @@ void Forwarder::cross(TimedHop hop) {
     hop.bound_for ? my_.dispatcher.add_bound_for(*hop.bound_for, std::move(packet), time)
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
-  if (hop.booking.stays) return send_on(arrival);
+  if (hop.booking.stays) {
+    my_.buckets.count_return(packet.course.node(), my_.fates.bytes_of(packet));
+    return send_on(arrival);
+  }
   if (packet.is_real()) note_real_hop(hop);
   packet.course.take(Course::step(packet.course.node(), to));
   if (hop.spent != Detail::kNone) return expire(std::move(packet), arrival, hop.relays, hop.spent);

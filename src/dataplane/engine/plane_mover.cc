@@ -1,11 +1,13 @@
 #include "dataplane/engine/plane_mover.hh"
 
+#include "base/bytes.hh"
+#include "base/errors.hh"
+
 namespace skein {
 namespace {
 
-// A gateway's uplink lives with the satellite that it reaches.
 NodeId keeper_of(const Network& network, const Link& link) {
-  return network.is_satellite(link.from) ? link.from : link.to;
+  return keeper_of_bucket(network, link.from, link.to);
 }
 
 }  // namespace
@@ -49,6 +51,7 @@ void PlaneMover::send(const Slot& before, const Slot& slot, Fates& fates) {
   pack_buckets(before, slot, outgoing);
   pack_downlinks(slot, outgoing);
   pack_managed(slot, fates, outgoing);
+  if (slot.number_without_moves == before.number_without_moves) pack_watched(slot, outgoing);
   my_.transit.send(std::move(outgoing));
   my_.transit.close(takers, Cargo::kMoves, slot.start + Nanos{1});
 }
@@ -104,9 +107,28 @@ void PlaneMover::unpack(const Slot& before, const Slot& slot, Transit::Queues qu
           {moved.queue, std::move(moved.cut), moved.outlasts_slot, std::move(moved.bytes)});
     if (moved.of == QueueState::Of::kLink && moved.number < before.links.size())
       links[moved.number].queue = moved.queue;
+    if (moved.of == QueueState::Of::kWatched) unpack_watched(slot, moved.bytes);
     if (moved.of == QueueState::Of::kSatellite)
       my_.buckets.routers[before.worker_of[moved.number]][moved.number].busy_until = moved.queue.busy_until;
   }
+}
+
+void PlaneMover::pack_watched(const Slot& slot, Outgoing& outgoing) {
+  for (const auto& [ends, watched] : my_.buckets.watches.passed_into(slot)) {
+    const NodeId satellite = keeper_of_bucket(my_.setup.network, ends.first, ends.second);
+    if (!leaves(slot, satellite)) continue;
+    QueueState state{.of = QueueState::Of::kWatched, .number = index_of(satellite)};
+    append_values(state.bytes, ends.first, ends.second);
+    watched.pack_users(state.bytes);
+    pack(slot, satellite, std::move(state), outgoing);
+  }
+}
+
+void PlaneMover::unpack_watched(const Slot& slot, std::string_view bytes) {
+  NodeId from{}, to{};
+  ensure(take_values(bytes, from, to) && my_.setup.network.is_router(std::max(from, to)) &&
+             my_.buckets.watches.passed_into(slot)[{from, to}].take_users(bytes),
+         "a watched bucket arrives whole");
 }
 
 void PlaneMover::pack_managed(const Slot& slot, Fates& fates, Outgoing& outgoing) {

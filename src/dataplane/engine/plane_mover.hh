@@ -46,6 +46,8 @@ class PlaneMover {
   void unpack(const Slot& before, const Slot& slot, Transit::Queues queues);
   void pack_managed(const Slot& slot, Fates& fates, Outgoing& outgoing);
   void unpack_managed(const Slot& slot, const Transit::Queues& queues, Fates& fates);
+  void pack_watched(const Slot& slot, Outgoing& outgoing);
+  void unpack_watched(const Slot& slot, std::string_view bytes);
   bool has_payloads();
   void drop_without_payload(const RealPacket& packet);
 

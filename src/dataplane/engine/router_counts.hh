@@ -18,6 +18,7 @@ class Counter {
 // What one worker has seen of one router.
 struct RouterCounts {
   Counter packets, bytes, queue_full, no_link;
+  Counter returned_packets, returned_bytes;  // Among the first two, those that then came to it again.
 };
 
 }  // namespace skein

@@ -226,8 +226,10 @@ void Worker::report(RunTime now) {
   fates_.awaits_births = must_publish && long_waits_.has_births();
   must_publish ? ledger_.publish(number_, fates_.count_in_flight())
                : ledger_.offer(number_, fates_.count_in_flight());
-  if (now.time_since_epoch() % std::chrono::seconds{1} == Nanos{0})
+  if (now.time_since_epoch() % std::chrono::seconds{1} == Nanos{0}) {
+    buckets_.count_lately_used();
     ledger_.checkpoint(number_, now, fates_.totals);
+  }
   ledger_.report(number_, now);
   if (setup_.is_offline()) pace_drain(now);
 }

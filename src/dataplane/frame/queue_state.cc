@@ -33,7 +33,7 @@ bool names_a_queue(const Network& network, const QueueState& state) {
     return index_of(state.cargo) < kCargoes && state.number < network.terminals();
   return state.cargo == Cargo::kMoves &&
          (state.of == QueueState::Of::kLink ||
-          (state.of <= QueueState::Of::kManaged && state.number < network.satellites()));
+          (state.of <= QueueState::Of::kWatched && state.number < network.satellites()));
 }
 
 }  // namespace

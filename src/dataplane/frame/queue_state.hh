@@ -18,7 +18,7 @@ inline constexpr size_t kCargoes = 3;
 
 // What one queue leaves to its next host. No other state crosses between hosts.
 struct QueueState {
-  enum class Of : uint8_t { kTerminal, kSatellite, kLink, kManaged };
+  enum class Of : uint8_t { kTerminal, kSatellite, kLink, kManaged, kWatched };
 
   Cargo cargo{};
   Of of{};
@@ -27,7 +27,8 @@ struct QueueState {
   uint32_t number = 0;         // A link's is that of the old slot.
   LinkQueue queue;
   CutPackets cut;
-  std::string bytes;  // A terminal's LongQueue, or with kManaged the RouterQueues that live with a satellite.
+  // A terminal's LongQueue, the RouterQueues that live with a satellite, or one of its watched buckets.
+  std::string bytes;
   bool goes_on = false;  // It only carries the first bytes of the next, for which a frame has no room.
 };
 

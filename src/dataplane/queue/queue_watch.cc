@@ -20,7 +20,8 @@ void QueueWatch::come(RunTime time, uint32_t bytes, const Entry* real, NodeId no
   if (time >= run_end_) return;
   closed_.join();
   const bool is_of_pair = real != nullptr && !network_.is_router(real->from);
-  open_.note({time, bytes, Nanos{0}, rate_bps_, is_of_pair ? real : nullptr, node, bucket_to});
+  open_.note({time, bytes, Nanos{0}, rate_bps_, is_of_pair ? real : nullptr, node, bucket_to},
+             recorder_.stop_time());
 }
 
 void QueueWatch::go(RunTime came, bool is_dropped) {

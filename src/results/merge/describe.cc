@@ -26,6 +26,7 @@ RunHeader describe_network(const Network& network) {
   std::ranges::move(doubtful_links(network), std::back_inserter(header.warnings));
   for (uint32_t node = 0; node < network.routers() + network.endpoints(); ++node)
     header.node_names.push_back(network.name(NodeId{node}));
+  for (const App& app : scenario.apps) header.apps.push_back({app.name, EndpointId{app.endpoint}});
   for (const Fleet& fleet : scenario.fleets) header.fleets.push_back(fleet.name);
   for (const Gateway& gateway : scenario.gateways)
     header.ground_places.push_back({gateway.place.lat_deg, gateway.place.lon_deg});

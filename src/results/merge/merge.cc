@@ -44,7 +44,8 @@ void account_for_files(HostFacts& host, const HostGroup& with_files, Evidence& e
   const auto is_of_files = [](const NotStored& fault) { return !fault.folder.empty(); };
   if (with_files[index_of(host.host)]) {
     std::erase_if(host.not_stored, is_of_files);
-  } else if (!host.apps.empty() && std::ranges::none_of(host.not_stored, is_of_files)) {
+  } else if (!host.apps.empty() && (host.ended || host.format < 8) &&
+             std::ranges::none_of(host.not_stored, is_of_files)) {
     evidence.without_files.set(index_of(host.host));
   }
 }
@@ -68,6 +69,8 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   for (size_t at = 0; at < parts.size(); ++at) {
     if (const SyntheticTotals* const parting = parting_of(parts[at], parts, summary)) {
       count_only_until(*parting, hosts[at]);
+      if (header.format >= 8)
+        hosts[at].latest.totals.synthetic_skipped = skipped_with_the_rest(parts[at], parts, summary);
       is_recounted = true;
     }
     // Results of earlier formats keep the totals that they were saved with.
@@ -107,6 +110,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
 
   Summary summary = summarize(sources, header, parts, std::move(packets));
   restore_host_states(summary, sources.saved_summary);
+  write_one_sides_tables(header, parts, summary, folder);
   summary.users = merge_users(header, parts, summary, &folder);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);

@@ -24,7 +24,10 @@ SecondTotals tally(const Totals& totals) {
           .dropped = synthetic.dropped() + real.dropped(),
           .releases = totals.releases.total,
           .late = totals.releases.late,
-          .out_of_order = totals.releases.out_of_order};
+          .out_of_order = totals.releases.out_of_order,
+          .real_offered = real.offered,
+          .real_delivered = real.delivered,
+          .real_dropped = real.dropped()};
 }
 
 SyntheticTotals synthetic_of(const Checkpoint& checkpoint) {
@@ -46,7 +49,8 @@ void add_second(Part& part, const Checkpoint& next) {
   const SecondTotals before = tally(part.facts.latest.totals);
   const SecondTotals after = tally(next.totals);
   for (auto count : {&SecondTotals::offered, &SecondTotals::delivered, &SecondTotals::dropped,
-                     &SecondTotals::releases, &SecondTotals::late, &SecondTotals::out_of_order})
+                     &SecondTotals::releases, &SecondTotals::late, &SecondTotals::out_of_order,
+                     &SecondTotals::real_offered, &SecondTotals::real_delivered, &SecondTotals::real_dropped})
     part.seconds.back().*count += after.*count - before.*count;
 }
 
@@ -76,7 +80,11 @@ void absorb(Part& part, const Record& record) {
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const FileOutdated& file) { part.outdated.push_back(file); },
                         [&](const FileTime& file) { part.file_times.push_back(file); },
-                        [&](const NodeTable& table) { part.nodes = table; }, [](const auto&) {}},
+                        [&](const NodeTable& table) {
+                          if (part.format < 8) part.nodes.clear();
+                          add_counts(table.nodes, part.nodes);
+                        },
+                        [](const auto&) {}},
              record);
   part.facts.absorb(record);
   if ((kOutlineKinds >> record.index() & 1) != 0) part.outline.add(record);
@@ -154,8 +162,16 @@ std::optional<int64_t> sort_key(const Record& record) {
                                [](const LoggedAnswer& answer) -> Key { return to_ns(answer.holds_from); },
                                [](const Waits& waits) -> Key { return waits.second(); },
                                [](const HostStall& stall) -> Key { return to_ns(stall.time); },
+                               [](const NodeTable& table) -> Key { return to_ns(table.time); },
                                [](const auto&) -> Key { return std::nullopt; }},
                     record);
+}
+
+void add_counts(std::span<const NodeTotals> counts, NodeSums& sums) {
+  for (const NodeTotals& node : counts) {
+    NodeTotals& sum = sums.at({node.node}, NodeTotals{node.node});
+    for (const auto count : NodeTotals::kCounts) sum.*count += node.*count;
+  }
 }
 
 KeyRange Segment::keys(Kinds kinds) const {

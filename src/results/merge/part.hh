@@ -43,6 +43,7 @@ struct Segment {
 struct SecondTotals {
   uint32_t second = 0;
   uint64_t offered = 0, delivered = 0, dropped = 0, releases = 0, late = 0, out_of_order = 0;
+  uint64_t real_offered = 0, real_delivered = 0, real_dropped = 0;  // Among the first three.
 };
 
 // What a Checkpoint has of synthetic packets.
@@ -51,6 +52,9 @@ struct SyntheticTotals {
   FateCounts fates{};
   uint64_t hops = 0, delay_ns = 0, delay_ns_high = 0, digest = 0, looped = 0, dead_next_hop = 0, skipped = 0;
 };
+
+using NodeSums = TallyMap<std::tuple<NodeId>, NodeTotals>;
+void add_counts(std::span<const NodeTotals> counts, NodeSums& sums);
 
 // The records that bear on any one packet's story: names, handovers, and what makes the log of changes.
 inline constexpr Kinds kOutlineKinds =
@@ -67,7 +71,7 @@ struct Part {
   uint32_t format = kPartFormat;
   std::optional<RunHeader> header;
   HostFacts facts;
-  NodeTable nodes;
+  NodeSums nodes;
   RealDrops real_drops;
   std::vector<AppliedChange> changes;
   std::vector<SecondTotals> seconds;

@@ -21,10 +21,20 @@ RunTime first_difference(std::span<const TakenDown> one, std::span<const TakenDo
   return first;
 }
 
+RunTime first_difference(const Part& part, std::span<const Part> parts, HostSet side) {
+  RunTime first = kNever;
+  for (const Part& other : parts) {
+    if (contains(side, other.facts.host))
+      first = std::min(first, first_difference(part.facts.taken_down, other.facts.taken_down));
+  }
+  return first;
+}
+
 }  // namespace
 
 const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts, const Summary& summary) {
-  const auto counts = [side = side_of_result(parts, summary)](HostId host) { return contains(side, host); };
+  const HostSet side = side_of_result(parts, summary);
+  const auto counts = [side](HostId host) { return contains(side, host); };
   const std::vector<PeerLoss>& losses = part.facts.losses;
   const auto loss = std::ranges::find_if(losses, counts, &PeerLoss::peer);
   // Results of earlier formats keep the totals that they were saved with.
@@ -33,11 +43,7 @@ const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts,
   // Format 3 does not say when a host's satellites went down.
   size_t last = part.synthetic_at_loss[loss - losses.begin()];
   if (summary.part_format > 3) {
-    RunTime parting = kNever;
-    for (const Part& other : parts) {
-      if (counts(other.facts.host))
-        parting = std::min(parting, first_difference(part.facts.taken_down, other.facts.taken_down));
-    }
+    const RunTime parting = first_difference(part, parts, side);
     if (parting == kNever) return nullptr;
     for (last = 0; last + 1 < part.synthetic.size() && part.synthetic[last + 1].time <= parting;) ++last;
   }
@@ -51,6 +57,29 @@ RunTime handed_on_at(HostId host, std::span<const Part> parts, const Summary& su
     if (contains(side, part.facts.host) && taken != part.facts.taken_down.end()) return taken->time;
   }
   return kNever;
+}
+
+std::array<RunTime, kMaxHosts> times_of_parting(std::span<const Part> parts, const Summary& summary) {
+  std::array<RunTime, kMaxHosts> times{};
+  times.fill(kNever);
+  const HostSet side = side_of_result(parts, summary);
+  for (const Part& part : parts) {
+    if (summary.part_format >= 8 && !contains(side, part.facts.host)) {
+      times[index_of(part.facts.host)] = parting_of(part, parts, summary) != nullptr
+                                             ? first_difference(part, parts, side)
+                                             : handed_on_at(part.facts.host, parts, summary);
+    }
+  }
+  return times;
+}
+
+uint64_t skipped_with_the_rest(const Part& part, std::span<const Part> parts, const Summary& summary) {
+  const HostSet side = side_of_result(parts, summary);
+  for (size_t loss = 0; loss < part.facts.losses.size(); ++loss) {
+    if (contains(side, part.facts.losses[loss].peer))
+      return part.synthetic[part.synthetic_at_loss[loss]].skipped;
+  }
+  return part.synthetic.back().skipped;
 }
 
 void count_only_until(const SyntheticTotals& parting, HostFacts& facts) {

@@ -7,6 +7,7 @@
 #include "base/csv_writer.hh"
 #include "results/merge/change_log.hh"
 #include "results/merge/output_file.hh"
+#include "results/merge/parted_totals.hh"
 #include "results/merge/windows.hh"
 #include "results/verdict/names.hh"
 
@@ -33,7 +34,8 @@ class Tables {
         [&](const Hop& hop) { return selection.has(hop.id); });
   }
 
-  void buckets() const {
+  void buckets(const Summary& summary) const {
+    const auto parted = times_of_parting(parts_, summary);
     write<BucketSample>(
         "buckets.csv",
         "time_ns,span_ns,from,to,bucket,node,bucket_to,rate_bps,packets,bytes,queue_full,own_packets,backlog_"
@@ -41,7 +43,8 @@ class Tables {
         [](const BucketSample& one) {
           return std::tuple(one.time, one.from, one.to, one.node, one.bucket_to, one.is_own_link);
         },
-        [&](std::string& rows, HostId /*host*/, const BucketSample& one) {
+        [&](std::string& rows, HostId host, const BucketSample& one) {
+          if (one.time >= parted[index_of(host)]) return;
           const bool is_cell = !one.is_own_link && is_endpoint(header_, one.bucket_to);
           const Ending place{.entry = {.from = one.from},
                              .detail = is_cell ? Detail::kCell : Detail::kNone,
@@ -63,18 +66,23 @@ class Tables {
         });
   }
 
+  struct StandIn {
+    HostId host{};
+    RunTime from{};
+  };
+
   // A lost endpoint's last notices are recorded by every host that had a reader of them, on any side.
-  std::map<EndpointId, HostId> stand_ins_for_notices() const {
+  std::map<EndpointId, StandIn> stand_ins_for_notices() const {
     std::vector<HostFacts> facts;
     facts.reserve(parts_.size());
     for (const Part& part : parts_) facts.push_back(part.facts);
-    std::map<EndpointId, HostId> hosts;
+    std::map<EndpointId, StandIn> hosts;
     if (std::ranges::all_of(facts, [](const HostFacts& host) { return host.losses.empty(); })) return hosts;
     const HostGroup up = find_sides(facts, {}).largest_partition;
     const auto take = [&](const std::vector<Written<Notice>>& notices) {
       for (const auto& [host, notice] : notices) {
         if (!is_host_of(notice.endpoint, host) && (up.none() || up[index_of(host)]))
-          hosts.emplace(notice.endpoint, host);
+          hosts.emplace(notice.endpoint, StandIn{host, notice.due});
       }
     };
     merge_table<Notice>(
@@ -89,14 +97,17 @@ class Tables {
   }
 
   void notices() const {
-    const std::map<EndpointId, HostId> stand_ins = stand_ins_for_notices();
+    const std::map<EndpointId, StandIn> stand_ins = stand_ins_for_notices();
     write<Notice>(
         "notices.csv", "due_ns,sent_ns,endpoint,kind,at_ns,from,to,missed,false_alarm\n",
         [](const Notice& notice) { return std::tuple(notice.due, notice.endpoint); },
         [&](std::string& rows, HostId host, const Notice& notice) {
           const auto stand_in = stand_ins.find(notice.endpoint);
-          const bool stands_in = stand_in != stand_ins.end() && stand_in->second == host;
-          if (notice.audience.is_copy || !(stands_in || is_host_of(notice.endpoint, host))) return;
+          const bool stands_in = stand_in != stand_ins.end() && stand_in->second.host == host;
+          const bool has_ended =
+              header_.format >= 8 && stand_in != stand_ins.end() && notice.due >= stand_in->second.from;
+          if (notice.audience.is_copy || !(stands_in || (is_host_of(notice.endpoint, host) && !has_ended)))
+            return;
           append_row(rows, notice.due, notice.missed ? kNever : notice.sent, cells_(notice.endpoint),
                      name_of(notice.kind), notice.at, cells_(notice.from), cells_(notice.to), notice.missed,
                      notice.false_alarm);
@@ -150,34 +161,47 @@ class Tables {
         });
   }
 
-  void seconds() const {
-    std::vector<std::pair<HostId, const SecondTotals*>> all;
-    for (const Part& part : parts_)
-      for (const SecondTotals& totals : part.seconds) all.emplace_back(part.facts.host, &totals);
-    std::stable_sort(all.begin(), all.end(),
-                     [](const auto& a, const auto& b) { return a.second->second < b.second->second; });
+  // Every real packet has its row, whatever its side.
+  void seconds(const Summary& summary) const {
+    std::vector<std::pair<HostId, SecondTotals>> all;
+    for (const Part& part : parts_) {
+      const RunTime until = counted_until(part, summary);
+      for (SecondTotals totals : part.seconds) {
+        if (RunTime{std::chrono::seconds{totals.second}} >= until) {
+          totals.offered = totals.real_offered;
+          totals.delivered = totals.real_delivered;
+          totals.dropped = totals.real_dropped;
+        }
+        all.emplace_back(part.facts.host, totals);
+      }
+    }
+    std::ranges::stable_sort(all, {}, [](const auto& row) { return row.second.second; });
     std::string rows = "second,host,offered,delivered,dropped,releases,late,out_of_order\n";
     for (const auto& [host, totals] : all)
-      append_row(rows, totals->second, cells_(host), totals->offered, totals->delivered, totals->dropped,
-                 totals->releases, totals->late, totals->out_of_order);
+      append_row(rows, totals.second, cells_(host), totals.offered, totals.delivered, totals.dropped,
+                 totals.releases, totals.late, totals.out_of_order);
     write_file(folder_ / "seconds.csv", rows);
   }
 
-  void nodes() const {
-    std::vector<NodeTotals> sums(header_.satellites + header_.gateways);
+  void nodes(const Summary& summary) const {
+    const uint32_t routers = header_.satellites + header_.gateways;
+    NodeSums sums;
     for (const Part& part : parts_) {
-      for (const NodeTotals& node :
-           part.real_drops.added_to(part.nodes.nodes, header_.satellites + header_.gateways)) {
-        if (index_of(node.node) >= sums.size()) continue;
-        for (auto count :
-             {&NodeTotals::packets, &NodeTotals::bytes, &NodeTotals::queue_full, &NodeTotals::no_link})
-          sums[index_of(node.node)].*count += node.*count;
+      add_counts(part.real_drops.added_to({}, routers), sums);
+      if (const RunTime until = counted_until(part, summary); until != kNever) {
+        read_window(
+            {&part, 1}, kKinds<NodeTable>, {INT64_MIN, to_ns(until)},
+            [&](HostId, const Record& record) { add_counts(std::get<NodeTable>(record).nodes, sums); });
+        continue;
       }
+      for (const auto& [node, sum] : part.nodes) add_counts({&sum, 1}, sums);
     }
     std::string rows = "node,packets,bytes,queue_full,no_link\n";
-    for (uint32_t node = 0; node < sums.size(); ++node) {
-      const NodeTotals& sum = sums[node];
-      append_row(rows, cells_(NodeId{node}), sum.packets, sum.bytes, sum.queue_full, sum.no_link);
+    for (uint32_t node = 0; node < routers; ++node) {
+      const NodeTotals& sum = sums.at({NodeId{node}});
+      // One host may have taken back what another had counted, and was lost with it.
+      const auto net = [](uint64_t count) { return std::max(static_cast<int64_t>(count), int64_t{0}); };
+      append_row(rows, cells_(NodeId{node}), net(sum.packets), net(sum.bytes), sum.queue_full, sum.no_link);
     }
     write_file(folder_ / "nodes.csv", rows);
   }
@@ -194,6 +218,12 @@ class Tables {
   }
 
  private:
+  // The time of the checkpoint whose totals the summary has.
+  RunTime counted_until(const Part& part, const Summary& summary) const {
+    const SyntheticTotals* const parting = part.format < 8 ? nullptr : parting_of(part, parts_, summary);
+    return parting != nullptr ? parting->time : kNever;
+  }
+
   void append_link(std::string& rows, const LinkSample& link) const {
     const bool has_satellite = link.satellite != kNoNode;
     const auto rate = [&](double bps) {
@@ -238,19 +268,24 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
     // A hops.csv left by another run would be taken for this run's.
     std::filesystem::remove(folder / "hops.csv");
   }
-  if (header.record_buckets) {
-    tables.buckets();
-  } else {
-    std::filesystem::remove(folder / "buckets.csv");
-  }
   tables.handovers();
   tables.notices();
   tables.links();
   tables.epochs();
   tables.paths();
-  tables.seconds();
-  tables.nodes();
   tables.places();
+}
+
+void write_one_sides_tables(const RunHeader& header, std::span<const Part> parts, const Summary& summary,
+                            const std::filesystem::path& folder) {
+  const Tables tables(header, parts, folder);
+  if (header.record_buckets) {
+    tables.buckets(summary);
+  } else {
+    std::filesystem::remove(folder / "buckets.csv");
+  }
+  tables.seconds(summary);
+  tables.nodes(summary);
 }
 
 std::optional<EpochId> find_disputed_epoch(std::span<const Part> parts) {

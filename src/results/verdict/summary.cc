@@ -52,7 +52,6 @@ void add_host(Summary& summary, const HostFacts& host) {
   summary.most_unplaced = std::max(summary.most_unplaced, host.most_unplaced);
   summary.cross_host_handovers = std::max(summary.cross_host_handovers, host.cross_host_handovers);
   if (host.ended && own_failure(host) == nullptr) summary.leaked += host.latest.totals.in_flight;
-  summary.apps.insert(summary.apps.end(), host.apps.begin(), host.apps.end());
   if (index_of(host.host) >= summary.hosts.size()) return;
   summary.hosts[index_of(host.host)].usage = host.usage;
   summary.hosts[index_of(host.host)].platform = host.platform;
@@ -180,6 +179,20 @@ void list_endpoints_down(HostSummary& lost, HostId host, const RunHeader& header
   }
 }
 
+void list_apps(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts) {
+  std::set<std::string_view> ended;
+  for (const HostFacts& host : hosts) {
+    summary.apps.insert(summary.apps.end(), host.apps.begin(), host.apps.end());
+    for (const AppExit& app : host.apps) ended.insert(app.name);
+  }
+  for (const auto& [name, endpoint] : header.apps) {
+    const HostId host = header.host_of_endpoint.at(index_of(endpoint));
+    if (!summary.running && !ended.contains(name) && summary.hosts.at(index_of(host)).down)
+      summary.apps.push_back({.name = name, .endpoint = endpoint, .is_lost = true});
+  }
+  std::ranges::stable_sort(summary.apps, {}, &AppExit::name);
+}
+
 uint64_t mean_delay_ns(const Totals& totals) {
   __extension__ using Wide = unsigned __int128;
   const Wide sum = Wide{totals.synthetic_delay_ns_high} << 64 | totals.synthetic_delay_ns;
@@ -278,8 +291,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     if (summary.hosts[index].down)
       list_endpoints_down(summary.hosts[index], host, header, facts_of(hosts, host), evidence);
   }
-  std::stable_sort(summary.apps.begin(), summary.apps.end(),
-                   [](const AppExit& a, const AppExit& b) { return a.name < b.name; });
+  list_apps(summary, header, hosts);
   settle_counts(summary.totals, evidence);
   summary.mean_delay_ns = mean_delay_ns(summary.totals);
   // Format 1 did not record all that it did out of order in real time.

@@ -165,6 +165,7 @@ void add_counts(Json& json, const Summary& summary) {
 }
 
 Json app_json(const AppExit& app, uint32_t part_format) {
+  if (app.is_lost) return {{"name", app.name}, {"status", nullptr}, {"failed", false}, {"lost", true}};
   Json entry{
       {"name", app.name}, {"status", app.never_started ? Json{} : Json(app.status)}, {"failed", app.failed}};
   if (part_format >= 5 && !app.never_started) entry["start_late_ns"] = app.start_late.count();

@@ -19,6 +19,7 @@ class KeptRecords final : public Recorder {
   void write(const Handover& /*record*/) noexcept override {}
   void write(const Notice& /*record*/) noexcept override {}
   void write(const AppliedEpoch& record) noexcept override { keep(epochs, record); }
+  void write(const BucketSample& record) noexcept override { keep(buckets, record); }
   void note_receiver(const Entry& entry) noexcept override { keep(late_receivers, entry.to); }
   void vouch_for_entries(RunTime time) noexcept override {
     const std::lock_guard lock{mutex_};
@@ -38,6 +39,7 @@ class KeptRecords final : public Recorder {
   std::vector<Ending> endings;
   std::vector<Hop> hops;
   std::vector<LinkSample> samples;
+  std::vector<BucketSample> buckets;
   std::vector<AppliedEpoch> epochs;
   std::map<RunTime, size_t> entries_when_vouched;
   std::atomic<RunTime> vouched{kNever};

@@ -303,6 +303,32 @@ TEST_P(Oracle, RealPacketsEndAsInThePlainModel) {
   compare_real_packets(random, network, hosts, workers);
 }
 
+TEST_P(Oracle, MovesChangeNoRowOfTheBuckets) {
+  Random random{key_of(GetParam())};
+  std::string toml = random_scenario(random, 1);
+  toml += random_endpoints(random);
+  const Network network{with_rounded_times(toml, {{"record.buckets=true"}})};
+  const std::vector<Entry> entries = random_entries(random, network);
+  const auto rows_of = [&](TestCluster& cluster) {
+    run_with_entries(cluster, network, entries);
+    std::multiset<std::string> rows;
+    for (const KeptRecords& records : cluster.records) {
+      for (const BucketSample& row : records.buckets) {
+        rows.insert(fmt::format("{} for {}: {} to {} at {} to {}: {} {} {}", to_ns(row.time),
+                                row.span.count(), index_of(row.from), index_of(row.to), index_of(row.node),
+                                index_of(row.bucket_to), row.packets, row.own_packets, row.queue_full));
+      }
+    }
+    return rows;
+  };
+  TestCluster alone{network, 1, 1}, moving{network, 3, 2};
+  moving.move_at_random(network, random);
+  const std::multiset<std::string> expected = rows_of(alone), rows = rows_of(moving);
+  ASSERT_GT(expected.size(), 100U);
+  ASSERT_EQ(rows.size(), expected.size());
+  EXPECT_EQ(rows, expected);
+}
+
 TEST_P(Oracle, HeldOutagesImpairmentsAndTracesEndAsInThePlainModel) {
   Random random{key_of(GetParam(), 17)};
   const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };

@@ -54,6 +54,37 @@ TEST(FiguresAfterFaults, ComeFromOneSideOfAPartitionEvenIfAllHostsThenDie) {
   }
 }
 
+// h2 is cut off in the second second. Both sides then have a cell's queue, and the packets that pass s/0/2.
+TEST(FiguresAfterFaults, OfBucketsNodesSecondsAndNoticesComeFromOneSideSinceFormat8) {
+  for (const uint32_t format : {7U, kPartFormat}) {
+    FakeRun run(
+        3, [](RunHeader& header) { header.record_buckets = true; }, format);
+    const bool has_both_sides = format == 7;
+    FakeRun::Host &up = run.hosts[0], &cut_off = run.hosts[2];
+    cut_off.totals.synthetic = {.offered = 5, .delivered = 5};
+    cut_off.checkpoint(at_ms(1000));
+    cut_off.add(NodeTable{{{NodeId{2}, 5}}, at_ms(1000)});
+    cut_off.add(BucketSample{.time = at_ms(1700)});
+    for (const uint8_t host : {0, 1}) {
+      lose_and_take_down(run.hosts[host], HostId{2}, at_ms(1800));
+      lose_and_take_down(cut_off, HostId{host}, at_ms(1800));
+    }
+    for (FakeRun::Host* host : {&up, &cut_off}) {
+      host->add(BucketSample{.time = at_ms(1800)});
+      host->add(Notice{.endpoint = EndpointId{2}, .kind = Notice::Kind::kDone, .due = at_ms(1500)});
+      host->add(NodeTable{{{NodeId{2}, 30}}, at_ms(2000)});
+    }
+    cut_off.totals.synthetic = {.offered = 35, .delivered = 35};
+    run.deliver(run.enter(2, 2, at_ms(1900)));
+    run.end_all();
+    run.merge();
+    EXPECT_EQ(run.rows("buckets.csv").size(), has_both_sides ? 3U : 2U);
+    EXPECT_EQ(run.rows("notices.csv").size(), has_both_sides ? 2U : 1U);
+    EXPECT_EQ(run.rows("nodes.csv").at(2), has_both_sides ? "s/0/2,60,0,0,0" : "s/0/2,35,0,0,0");
+    EXPECT_EQ(run.rows("seconds.csv").back(), has_both_sides ? "1,h2,31,31,0,0,0,0" : "1,h2,1,1,0,0,0,0");
+  }
+}
+
 TEST(FiguresAfterFaults, HaveALinkThatWasTakenOverOnce) {
   FakeRun run(2, [](RunHeader& header) { header.record_loads = true; });
   for (const uint8_t host : {0, 1}) {
