@@ -6,7 +6,13 @@
 
 **Cause.** A packet socket counts only the frames that it drops, and frees them unread.
 
-**Fix.** None yet.
+**Fix.** None yet for a user who lacks `CAP_NET_ADMIN`, or the modules `sch_ingress` and `cls_u32`.
+
+For others, the interface gets an ingress queue that passes everything, since that counts segments. Whenever the socket is empty, what the queue has counted and skein has not passed on is lost.
+On Linux 7.3 the queue counted 300 for 100 frames of three segments, from a veth and from a tap. We expect older kernels to leave out the frames that a virtual machine has joined, but did not try one. The socket's own count then stands.
+With a classifier but no rule in it, the queue counted nothing.
+
+**Cost.** While it is attached, the interface can take no other ingress queue. One that it had before is left as it is, and counts only if it has a filter. If the outer end is killed, skein's stays.
 
 | weighed, and not built | |
 |---|---|
@@ -14,4 +20,4 @@
 | The interface's own counts | A veth or a tap counts a joined frame as one too |
 | A second socket that keeps only headers | It fills as well, a little later |
 
-**Test.** `tests/open_bugs/test_rows_of_a_cable.py`.
+**Test.** `tests/open_bugs/test_rows_of_a_cable.py`. For what is fixed, `test_each_segment_that_the_cable_has_no_room_for_has_a_row` in `tests/system/test_attach.py`.

@@ -2,11 +2,10 @@
 
 import os
 import signal
-from pathlib import Path
 
 from marks import open_bug
 from support.program import DEGRADED, FINISHED
-from test_attach import ASK, BURST, lab, outer_end_of, pytestmark, python, while_paused  # noqa: F401
+from test_attach import ASK, BURST, lab, outer_end_of, overflow_with_joined_pairs, pytestmark  # noqa: F401
 
 
 def count_rows(skein, run):
@@ -15,18 +14,10 @@ def count_rows(skein, run):
 
 
 @open_bug("lost-joined-frame-has-one-row")
-def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab):  # noqa: F811
-    sends = int(Path("/proc/sys/net/core/rmem_max").read_text()) // 200
-    pairs = f"""
-import socket
-own = socket.socket(type=socket.SOCK_DGRAM)
-own.setsockopt(socket.SOL_UDP, 103, 10)  # UDP_SEGMENT
-for _ in range({sends}):
-    own.sendto(bytes(20), ("10.0.0.99", 9))
-"""
-    phone = lab.wired()
-    while_paused(lab.cables[0], lambda: phone(python(pairs)))
-    assert count_rows(skein, lab.run) >= 2 * sends
+def test_each_lost_segment_has_a_row_without_the_right_to_change_the_interface(skein, lab):  # noqa: F811
+    skein.prefix = [*skein.prefix, "setpriv", "--bounding-set=-net_admin"]
+    sent = overflow_with_joined_pairs(lab, lab.wired())
+    assert count_rows(skein, lab.run) >= sent
 
 
 @open_bug("frames-die-with-a-cables-end")

@@ -4,6 +4,7 @@ import os
 import shlex
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from support.program import BAD_INPUT, DEGRADED
@@ -237,6 +238,30 @@ def test_what_the_cable_has_no_room_for_has_rows(skein, lab):
     assert {row["detail"] for row in rows if row["fate"] != "delivered"} == {"emulator"}
 
 
+def overflow_with_joined_pairs(lab, phone):
+    """Returns how many segments were sent."""
+    sends = min(int(Path("/proc/sys/net/core/rmem_max").read_text()), 64 << 20) // 200
+    pairs = f"""
+import socket
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.setsockopt(socket.SOL_UDP, 103, 10)  # UDP_SEGMENT
+for _ in range({sends}):
+    own.sendto(bytes(20), ("10.0.0.99", 9))
+"""
+    while_paused(lab.cables[0], lambda: phone(python(pairs)))
+    wait_until(lambda: lab.machine("awk 'NR > 1 { print $7 }' /proc/net/packet") == "0", "an empty socket")
+    return 2 * sends
+
+
+@pytest.mark.slow
+def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab):
+    sent = overflow_with_joined_pairs(lab, lab.wired())
+    skein("stop", expect=None)
+    assert sent <= len(lab.run.result(DEGRADED).packets) < sent + 200, "the phone sends a few of its own"
+    lab.cables[0].wait()
+    assert "ingress" not in lab.machine("tc qdisc")
+
+
 @pytest.mark.parametrize("checksums", ["udpcsum", "noudpcsum"])
 def test_large_sends_inside_a_tunnel_are_cut_as_a_card_would(skein, lab, checksums):
     def tunnel(remote, over, number):
@@ -357,6 +382,13 @@ def test_a_sender_learns_the_mtu_of_an_attached_wire(skein, lab):
     assert "mtu = 1400" in on(skein, "v", "sh", "-c", "ping -c 1 -W 60 -M do -s 1450 10.16.0.100; true")
     on(skein, "v", "ping", "-c", 1, "-W", 60, "-s", 1450, "10.16.0.100")
     assert {row["fate"] for row in lab.rows()} == {"delivered"}
+
+
+def test_a_sender_learns_the_mtu_of_an_attached_tap(skein, lab):
+    lab.attach("--tap", "low")
+    lab.machine(f"ip link set low mtu 1400; {configure('low')}; {ASK} 10.0.0.2")
+    assert "mtu = 1400" in on(skein, "v", "sh", "-c", "ping -c 1 -W 60 -M do -s 1450 10.16.0.100; true")
+    lab.rows()
 
 
 def test_what_is_sent_as_a_wire_is_unplugged_is_no_loss_of_skeins(skein, lab):

@@ -101,8 +101,8 @@ class CableOutbox {
 class CableEnd {
  public:
   // `counter` is the host's eventfd, or -1 at the outer end.
-  CableEnd(Plug& plug, int in, int out, int counter)
-      : plug_(plug), name_(plug.name()), in_(fdopen(in, "r")), out_(out), counter_(counter) {
+  CableEnd(std::unique_ptr<Plug> plug, int in, int out, int counter)
+      : plug_(std::move(plug)), name_(plug_->name()), in_(fdopen(in, "r")), out_(out), counter_(counter) {
     if (in_ == nullptr) throw_system_error("read a cable");
     if (counter < 0) news_ = listen_for_own_link_changes();
   }
@@ -115,6 +115,7 @@ class CableEnd {
     receiver.join();
     report_losses();
     if (has_heard_last_ && counter_ >= 0) eventfd_write(counter_, kCableEmptied);
+    if (counter_ < 0) plug_.reset();  // It may have something to undo.
     if (failure_ == 0) _exit(0);
     fmt::print(stderr, "skein: lost {}: {}\n", name_, std::generic_category().message(failure_));
     _exit(1);
@@ -135,7 +136,7 @@ class CableEnd {
 
   // An interface may also refuse a frame for being down or for its MTU, and those are its owner's choice.
   bool put_finds_no_room(std::string_view frame) {
-    return !plug_.put(frame) && errno != EMSGSIZE && plug_.is_running();
+    return !plug_->put(frame) && errno != EMSGSIZE && plug_->is_running();
   }
 
   // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
@@ -144,8 +145,9 @@ class CableEnd {
       const HardwareAddress old = std::exchange(outer_address_, unpacked_address(note.count));
       Netlink{}.readdress_neighbours(old, outer_address_);
     }
-    if (note.kind == CableNote::kMtu) Netlink{}.set_mtu(plug_.interface(), static_cast<uint32_t>(note.count));
-    if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_.interface(), IFF_NOARP, note.count == 0);
+    if (note.kind == CableNote::kMtu)
+      Netlink{}.set_mtu(plug_->interface(), static_cast<uint32_t>(note.count));
+    if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_->interface(), IFF_NOARP, note.count == 0);
   } catch (const std::runtime_error&) {
     return;  // The port has gone, which the next look at it reports.
   }
@@ -167,11 +169,10 @@ class CableEnd {
   }
 
   void carry_from_plug() {
-    report_mtu();
     report_outer_state();
     while (!is_unplugging) {
       const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
-      std::array<pollfd, 2> ready{{{plug_.file(), POLLIN, 0}, {news_.get(), POLLIN, 0}}};
+      std::array<pollfd, 2> ready{{{plug_->file(), POLLIN, 0}, {news_.get(), POLLIN, 0}}};
       while (failure_ == 0 && std::chrono::steady_clock::now() < next_count &&
              poll(ready.data(), ready.size(), kCountEvery.count()) > 0) {
         // News of a carrier can come after its first frames, whose answers must not be refused.
@@ -195,7 +196,7 @@ class CableEnd {
     size_t taken = 0;
     batch_.clear();
     use_plug([&] {
-      while (batch_.size() < kBatchBytes && plug_.take(add)) ++taken;
+      while (batch_.size() < kBatchBytes && plug_->take(add)) ++taken;
     });
     if (!batch_.empty()) outbox_.add(batch_);
     return taken;
@@ -204,30 +205,26 @@ class CableEnd {
   // No read of a packet socket says that its interface has gone, but asking for the name does.
   void look_at_plug() {
     use_plug([this] {
-      losses_ += plug_.count_losses();
-      name_ = plug_.name();
+      losses_ += plug_->count_losses();
+      name_ = plug_->name();
     });
     report_losses();
-    report_mtu();
     report_outer_state();
   }
 
   void report_outer_state() {
     if (!news_) return;
     while (recv(news_.get(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
-    const InterfaceReport now =
-        Netlink{}.report_on(plug_.interface()).value_or(InterfaceReport{.hardware_address = outer_address_});
-    if (std::exchange(outer_address_, now.hardware_address) != now.hardware_address)
+    const std::optional<InterfaceReport> now = Netlink{}.report_on(plug_->interface());
+    if (!now) return;
+    // With less than IPv6 needs, the whole LAN would lose that.
+    const uint32_t mtu = std::clamp<uint32_t>(now->mtu, kLeastIpv6Mtu, ETH_DATA_LEN);
+    if (std::exchange(mtu_, mtu) != mtu) outbox_.add(bytes_of(CableNote{CableNote::kMtu, mtu}));
+    if (std::exchange(outer_address_, now->hardware_address) != now->hardware_address)
       outbox_.add(
           bytes_of(CableNote{CableNote::kAddress, packed_address(outer_address_) & 0xffff'ffff'ffff}));
-    if (std::exchange(is_running_, now.has_carrier) != now.has_carrier)
+    if (std::exchange(is_running_, now->has_carrier) != now->has_carrier)
       outbox_.add(bytes_of(CableNote{CableNote::kRunning, is_running_ ? 1U : 0U}));
-  }
-
-  // With less than IPv6 needs, the whole LAN would lose that.
-  void report_mtu() {
-    const uint32_t mtu = std::clamp<uint32_t>(plug_.mtu(), kLeastIpv6Mtu, ETH_DATA_LEN);
-    if (std::exchange(mtu_, mtu) != mtu) outbox_.add(bytes_of(CableNote{CableNote::kMtu, mtu}));
   }
 
   void report_losses() {
@@ -237,7 +234,7 @@ class CableEnd {
     eventfd_write(counter_, count);
   }
 
-  Plug& plug_;
+  std::unique_ptr<Plug> plug_;
   std::string name_;
   std::FILE* const in_;
   const int out_, counter_;
@@ -294,10 +291,10 @@ std::unique_ptr<Plug> take_free_place(LanPlace& place) {
 
 }  // namespace
 
-void carry_frames(Plug& plug, int stream) {
+void carry_frames(std::unique_ptr<Plug> plug, int stream) {
   std::signal(SIGPIPE, SIG_IGN);
   write_exactly(stream, bytes_of(CableNote{CableNote::kFirst, 0}));
-  CableEnd{plug, stream, stream, -1}.carry();
+  CableEnd{std::move(plug), stream, stream, -1}.carry();
 }
 
 void become_lan_end_if_asked(int argc, char** argv) try {
@@ -305,10 +302,10 @@ void become_lan_end_if_asked(int argc, char** argv) try {
   if (argc != 2 || std::string_view{argv[1]} != kLanEndArgument) return;
   unplug_on_signals();
   LanPlace place{own_endpoint()};
-  const std::unique_ptr<Plug> plug = take_free_place(place);
+  std::unique_ptr<Plug> plug = take_free_place(place);
   add_cable_to_lan(plug->interface(), place);
   write_exactly(STDOUT_FILENO, bytes_of(place));
-  CableEnd{*plug, STDIN_FILENO, STDOUT_FILENO, kHostsCounter}.carry();
+  CableEnd{std::move(plug), STDIN_FILENO, STDOUT_FILENO, kHostsCounter}.carry();
 } catch (const std::exception& error) {
   fmt::print(stderr, "skein: on the endpoint: {}\n", error.what());
   _exit(1);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "apps/sandbox/plug.hh"
 
 // What `skein attach` lays between an interface outside a run and an endpoint's LAN. Each end reads Ethernet
@@ -19,7 +21,7 @@ inline constexpr const char* kLanEndArgument = "--internal-lan-end";
 inline constexpr uint64_t kCableLaid = uint64_t{1} << 40, kCableEmptied = uint64_t{1} << 52;
 
 // The outer end. It ends the process once the other has ended, or with status 1 once the plug fails.
-[[noreturn]] void carry_frames(Plug& plug, int stream);
+[[noreturn]] void carry_frames(std::unique_ptr<Plug> plug, int stream);
 
 // Returns only if kLanEndArgument is absent.
 void become_lan_end_if_asked(int argc, char** argv);

@@ -180,6 +180,15 @@ void Netlink::remove_queue(int interface) {
   check(rtnl_qdisc_add(socket_.get(), none.get(), NLM_F_CREATE | NLM_F_REPLACE), kAttempt);
 }
 
+std::optional<uint64_t> Netlink::count_ingress(int interface) {
+  nl_cache* listed = nullptr;
+  if (rtnl_qdisc_alloc_cache(socket_.get(), &listed) < 0) return std::nullopt;
+  const auto all = own(listed, nl_cache_free);
+  rtnl_qdisc* const found = rtnl_qdisc_get_by_parent(listed, interface, TC_H_INGRESS);
+  if (found == nullptr) return std::nullopt;
+  return rtnl_tc_get_stat(reinterpret_cast<rtnl_tc*>(own(found, rtnl_qdisc_put).get()), RTNL_TC_PACKETS);
+}
+
 std::optional<InterfaceReport> Netlink::report_on(int interface) {
   return ask_for_report(socket_.get(), interface);
 }

@@ -25,8 +25,6 @@ class Plug {
   virtual uint64_t count_losses() = 0;
   // False, with errno, if the interface refuses it.
   virtual bool put(std::string_view frame) = 0;
-  // The longest packet that put() takes.
-  virtual uint32_t mtu() const = 0;
 
   // Readable when take() has work.
   int file() const { return file_.get(); }
@@ -53,7 +51,6 @@ class TapPlug final : public Plug {
   bool take(const Sink& sink) override;
   uint64_t count_losses() override;
   bool put(std::string_view frame) override;
-  uint32_t mtu() const override { return UINT16_MAX; }  // A tap's own limits only what it sends.
 
  private:
   uint64_t dropped() const;

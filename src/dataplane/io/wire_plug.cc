@@ -4,11 +4,12 @@
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
+#include <poll.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
-#include "apps/sandbox/netlink.hh"
 #include "base/bytes.hh"
 #include "dataplane/io/socket_option.hh"
 #include "dataplane/io/wire_frames.hh"
@@ -44,6 +45,7 @@ WirePlug::WirePlug(const std::string& interface)
   const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_};
   check_call(bind(file(), reinterpret_cast<const sockaddr*>(&all), sizeof all),
              "take the frames of " + interface);
+  received_.emplace(interface_);
 }
 
 bool WirePlug::take(const Sink& sink) {
@@ -61,6 +63,7 @@ bool WirePlug::take(const Sink& sink) {
   if (bytes < 0 && errno != EINVAL) throw_system_error("read an interface");
   const std::string tag = bytes < 0 ? "" : vlan_tag_in(received);
   const auto with_tag = [&](std::string_view frame) {
+    ++accounted_;
     tag.empty() ? sink(frame) : sink(std::string{frame}.insert(offsetof(ethhdr, h_proto), tag));
   };
   if (bytes < 0 || (received.msg_flags & MSG_TRUNC) != 0 ||
@@ -69,16 +72,28 @@ bool WirePlug::take(const Sink& sink) {
   return true;
 }
 
+// The socket counts a joined frame as one. Once it is empty, whatever came before and was not passed on is
+// lost. A card may only estimate how many segments it joined, so that alone is no proof of a loss.
 uint64_t WirePlug::count_losses() {
+  const uint64_t before = accounted_;
+  account_for_drops();
+  if (!has_dropped_) return 0;
+  const uint64_t received = received_.value().count();
+  pollfd waiting{.fd = file(), .events = POLLIN};
+  const bool is_empty = poll(&waiting, 1, 0) == 0;
+  account_for_drops();
+  if (is_empty) accounted_ = std::max(accounted_, received);
+  return accounted_ - before;
+}
+
+void WirePlug::account_for_drops() {
   tpacket_stats counts{};
   socklen_t size = sizeof counts;
   check_call(getsockopt(file(), SOL_PACKET, PACKET_STATISTICS, &counts, &size),
              "count an interface's frames");
-  return counts.tp_drops + std::exchange(unusable_, 0);
-}
-
-uint32_t WirePlug::mtu() const {
-  return Netlink{}.report_on(interface_).value_or(InterfaceReport{.mtu = ETH_DATA_LEN}).mtu;
+  const uint64_t drops = counts.tp_drops + std::exchange(unusable_, 0);
+  accounted_ += drops;
+  has_dropped_ |= drops > 0;
 }
 
 bool WirePlug::put(std::string_view frame) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "apps/sandbox/plug.hh"
+#include "apps/sandbox/segment_counter.hh"
 
 namespace skein {
 
@@ -13,11 +16,15 @@ class WirePlug final : public Plug {
   bool take(const Sink& sink) override;
   uint64_t count_losses() override;
   bool put(std::string_view frame) override;
-  uint32_t mtu() const override;
 
  private:
+  void account_for_drops();
+
   std::string frame_;
-  uint64_t unusable_ = 0;  // Frames since the last count.
+  std::optional<SegmentCounter> received_;
+  uint64_t unusable_ = 0;   // Frames since the last count.
+  uint64_t accounted_ = 0;  // Passed on, or counted as lost.
+  bool has_dropped_ = false;
 };
 
 }  // namespace skein

@@ -148,7 +148,7 @@ class AttachCommand final : public Command {
   ExitStatus hold_outer_end(int stream) const {
     for (const int number : {SIGINT, SIGTERM, SIGHUP})
       std::signal(number, SIG_IGN);  // It ends with the stream.
-    const std::unique_ptr<Plug> plug = plug_in();
+    std::unique_ptr<Plug> plug = plug_in();
     LanPlace place;
     if (write(stream, "", 1) != 1 || recv(stream, &place, sizeof place, MSG_WAITALL) != sizeof place)
       return ExitStatus::kOk;  // The child says what went wrong.
@@ -157,7 +157,7 @@ class AttachCommand final : public Command {
                endpoint_, network_.empty() ? "use" : "it has", place.ipv4(), place.ipv6(),
                LanPlace{place.endpoint}.ipv4(), LanPlace{place.endpoint}.ipv6());
     std::fflush(stdout);
-    carry_frames(*plug, stream);
+    carry_frames(std::move(plug), stream);
   }
 
   RunningRun running_;
