@@ -253,3 +253,4 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Following the cluster file](following-the-cluster-file.md)
 - [Mirrors of one instant](mirrors-of-one-instant.md)
 - [Scenario format 8 has refusals, and no rules](scenario-format-8.md)
+- [Superseded mirrors](superseded-mirrors.md)

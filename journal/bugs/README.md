@@ -7,16 +7,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
-- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
-- [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
-- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
-- [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
 - [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
-- [A link that a controller may cut forgets its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
-- [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
-- [Packets for an attached machine that is down are `delivered`](delivered-to-an-attached-machine-that-is-down.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
@@ -76,6 +69,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.5.1
 
+- [The address of a device that was down could not be taken over](address-of-a-down-device-cannot-be-taken-over.md)
 - [Load along a path ignored the next hops for its server](along-ignores-its-servers-next-hops.md)
 - [Load for a server at a PoP kept the fibre that next hops had led it away from](along-ignores-next-hops-to-a-pop.md)
 - [Load along a path outlived its satellite](along-outlives-its-satellite.md)
@@ -93,11 +87,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Tunnelled TCP from an attached interface vanished](attach-loses-tunnelled-tcp.md)
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
 - [An attached container lost its routes for good](attached-container-loses-routes.md)
+- [The lower MTU of an attached tap was ignored](attached-taps-mtu-is-ignored.md)
 - [An attached wire's low MTU made the run `degraded`](attached-wire-mtu-degrades-run.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
 - [The balancer took large flows to split evenly among ties](balancer-takes-ties-as-even.md)
 - [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
+- [A default that a cell's neighbours inherit was refused](cell-neighbours-default-refused.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
@@ -120,24 +116,30 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
 - [A host's `data` could not be the user's own folder in one of root's](data-at-a-mount-point-needs-root.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
+- [A dead host's queue went on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
+- [Under `nat`, some packets for a device that was down were `delivered`](delivered-through-nat-to-a-device-that-is-down.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
+- [Packets for an attached machine that was down were `delivered`](delivered-to-an-attached-machine-that-is-down.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
 - [Devices could fill the machine's table of neighbours](devices-fill-the-neighbour-table.md)
 - [A new discipline shortly before an outage made the host abort](discipline-event-before-outage-kills-run.md)
+- [A machine that died while copying its output left its run with no result](disk-lost-while-saving-leaves-no-result.md)
 - [The plot of a delay's distribution could end at 3%](distribution-cut-short.md)
 - [`cluster down` forgot the runs of hosts that had not handed over](down-forgets-a-failed-hand-over.md)
 - [One host with other keys kept `cluster down` from stopping any](down-gives-up-at-one-wrong-key.md)
 - [Packets from a link that was down left by another](down-link-sends-by-another.md)
 - [A host with a full disk left the file without handing over its last packets](dropped-full-host-keeps-last-packets.md)
+- [A host that was dropped out of reach gave an earlier run as `last`](dropped-host-gives-an-earlier-last.md)
 - [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
 - [An empty table of links gave no warning](empty-link-table-accepted.md)
+- [The warning of an empty table of links was false for a shell](empty-link-table-warning-is-false.md)
 - [A cell of `[]` failed its run](empty-list-cell-is-a-failure.md)
 - [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
 - [A managed queue escaped its contact's loss once that had ended](ended-contact-spares-managed-queue-its-loss.md)
@@ -149,20 +151,26 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
 - [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
 - [`exec` waited for a host that the run had lost](exec-waits-for-a-lost-host.md)
+- [`exec` waited 30 s in silence](exec-waits-in-silence.md)
 - [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
 - [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
+- [A disk that failed emptied its mirrors](failed-disk-empties-its-mirrors.md)
 - [`rm last` failed after it had removed the run](failed-rm-last-retried-removes-earlier-run.md)
 - [An `error` after a damaged value in its own object was missed](failure-after-damage-in-json-missed.md)
 - [A failure was missed in a skipped row, or beside an unquoted comma](failure-column-not-seen.md)
 - [A `failure` entry whose file was missing was silently off](failure-file-missing.md)
 - [A failure in a `#` line was missed](failure-in-a-comment-line.md)
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
+- [A failed row was missed if its only number followed a `#`](failure-row-starting-with-hash-missed.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [One firewalled stream lost a host](firewalled-stream-loses-a-host.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
+- [Over ssh, a host with a full disk could not take a changed cluster file](full-disk-takes-no-changed-file.md)
+- [FUSE mounts of one disk counted as several disks](fuse-mounts-count-as-several-disks.md)
 - [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
 - [A click on the globe reached only an endpoint's first link](globe-click-misses-later-links.md)
 - [The globe had no mark for an endpoint on a satellite](globe-hides-endpoints-on-satellites.md)
@@ -180,6 +188,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
 - [A running host whose store had gone could not be taken out of the file](host-whose-store-is-gone-cannot-be-dropped.md)
 - [A host whose disk had turned read-only could not be taken out of the file](host-with-failed-disk-cannot-be-dropped.md)
+- [A host whose disk gave I/O errors could not be dropped](host-with-io-errors-cannot-be-dropped.md)
 - [Each host chose its own default congestion control](hosts-choose-their-own-congestion-control.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
@@ -190,8 +199,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [Hosts that were killed with unread bytes left only a draft](killed-hosts-leave-a-draft.md)
+- [A LAN went on sending to a device's old hardware address](lan-keeps-an-old-hardware-address.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
+- [A server's last notice was missing after a cut](last-notice-missing-after-a-partial-cut.md)
+- [On a cluster, `last` still passed over a run whose disk had turned read-only](last-passes-over-unsealed-run-on-a-cluster.md)
 - [`last` passed over a run whose disk had turned read-only](last-skips-run-on-read-only-disk.md)
 - [A late view was listed again after a host's loss](late-view-listed-again-after-loss.md)
 - [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
@@ -212,8 +224,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A host that took 10 s to list its runs passed for a silent one](long-listing-passes-for-silence.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
 - [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
+- [On NFS, btrfs and ZFS, a sync of 20 s counted as a failed disk](long-sync-fails-a-pooled-disk.md)
+- [A release that waited over 500 ms for its core had its lateness understated](long-wait-for-a-core-understated.md)
 - [A pause in loose order held up the other hosts](loose-pause-holds-other-hosts.md)
 - [A loss was dated inside a stall of every host](loss-dated-inside-common-stall.md)
+- [A log of pings that lost none got outages](lossless-ping-log-gets-outages.md)
 - [A log of pings that lacked 40% of its rows lost nothing](lossy-ping-log-loses-nothing.md)
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
@@ -223,16 +238,20 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The report's map clipped long names](map-clips-long-names.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
 - [A mirror deleted the files of a folder that could no longer be entered](mirror-forgets-an-unreadable-folder.md)
+- [A mirror missed a change in place to a long file](mirror-misses-a-change-in-a-long-file.md)
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
 - [The mirror of a recording stopped at a few MB](mirror-of-growing-file-freezes.md)
 - [Mirrors were given to full disks, though others had room](mirrors-go-to-full-disks.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
+- [`buckets.csv` lost rows at a move](move-ends-the-watch-on-buckets.md)
 - [A named line had no mean beside a label](named-line-lost-beside-a-label.md)
 - [What `nat` could not translate had no row](nat-drops-without-a-row.md)
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [New keys got the data folders of another cluster that had been deleted](new-keys-take-a-deleted-clusters-folders.md)
+- [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
+- [A link lost its own delay before its trace gave one](no-access-delay-before-traced-delay.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
 - [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
 - [No host could be started on a read-only disk](no-host-starts-on-read-only-disk.md)
@@ -240,6 +259,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With several links, a socket with no address never learned a path's MTU](no-path-mtu-with-several-links.md)
 - [Nothing was taken over from hosts that were started by hand](no-takeover-for-hosts-started-by-hand.md)
 - [Nothing was taken over if the host that stayed was down](no-takeover-if-staying-host-was-down.md)
+- [`nodes.csv` counted a rerouted packet twice](nodes-count-a-rerouted-packet-twice.md)
 - [A lost endpoint's notices went on](notices-of-a-lost-endpoint-go-on.md)
 - [A zero byte hid a JSON file's `error`](nul-byte-hides-json-error.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
@@ -258,6 +278,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A mirror whose holder restarted was not made again](outside-mirrors-never-come-back.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
 - [Packets overtook others on a link that was down as its delay ended](overtaking-after-a-short-down.md)
+- [A link that a controller may cut forgot its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
@@ -265,10 +286,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The manual gave a pair's subject with another arrow than the tables](pair-subject-differs-from-manual.md)
 - [`dead_next_hop` was greater than `no_link` after a partition](partition-counts-dead-next-hops-twice.md)
 - [Both sides of a partition counted the same users](partition-counts-users-twice.md)
+- [Both sides of a partition added to `buckets.csv`, `nodes.csv` and `seconds.csv`](partition-doubles-buckets-and-nodes.md)
 - [A cut-off host's links had twice their rate](partition-doubles-link-loads.md)
 - [The summary had a cut-off host's handovers](partition-summary-has-other-sides-handovers.md)
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
+- [The test of a killed fetch failed now and then](paused-fetch-test-is-unsteady.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
 - [A LAN port's lower MTU made a run `degraded`](ports-mtu-blamed-on-emulator.md)
 - [Printed output took the room of the last records](printed-output-takes-the-reserve.md)
@@ -293,23 +316,28 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A rerun sent the queues that a lost host had taken with it](rerun-keeps-a-lost-hosts-queues.md)
 - [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
+- [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
+- [A host that came back removed the cluster's saved results](returning-host-removes-saved-results.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
+- [On a full btrfs, `rm` destroyed a run and could not finish](rm-fails-on-full-btrfs.md)
 - [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
 - [Two times that round alike ran as two arms](rounded-values-make-twin-arms.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
+- [A run fell far behind, and was not stopped](run-far-behind-is-not-stopped.md)
 - [A run that outlasted its forwarding state kept the last routes](run-outlasts-hypatia-folder.md)
 - [Satellites' traffic chose its gateway without `[routing]`](satellite-traffic-ignores-routing.md)
 - [A container's second attachment had no routes](second-attach-gives-no-routes.md)
 - [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
 - [A second cluster still took the first one's data folders](second-cluster-takes-folders-by-stale-note.md)
+- [A host's death stopped the run as behind](second-hand-wait-stops-the-run.md)
 - [Offline, `seconds.csv` put real packets in the wrong seconds](seconds-table-misdates-real-packets.md)
 - [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
 - [Packets to a server still overtook others if its delay fell twice](server-link-reorders-after-two-falls.md)
@@ -330,35 +358,46 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
 - [`skip` missed an inner key of a line that has rows](skip-misses-nested-key-in-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
+- [`synthetic.skipped` lacked a lost host's share](skipped-lacks-a-lost-hosts-share.md)
 - [Small objects overstated goodput](small-objects-overstate-goodput.md)
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
+- [The halves of a split cluster were taken for one](split-with-same-file-name-destroys-results.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
 - [A stall in the set-up ended a run of several hosts](stall-in-set-up-ends-the-run.md)
 - [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
 - [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
+- [Beside a stalled disk, `fetch` called saved results `not saved`](stalled-disk-unsaves-results.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
+- [A stopped run's last rows in `buckets.csv` read low](stopped-runs-last-bucket-reads-low.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
 - [A stored scenario's trace changed its meaning](stored-trace-changes-its-meaning.md)
 - [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
+- [`apps` lacked a lost host's applications](summary-lacks-a-lost-hosts-applications.md)
+- [After a kill, `status` had a healthy host down](survivors-disagree-on-a-death.md)
 - [Without root, a sweep's run could not change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
+- [A sweep's run could miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
 - [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
 - [A takeover passed on no removals if any host had moved on](takeover-drops-tombstones.md)
+- [Hosts that left a read-only disk took a run's only records with them](takeover-leaves-read-only-records-behind.md)
+- [A takeover left a saved result on one machine's disk](takeover-leaves-result-on-one-disk.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
 - [Under `routing.balance`, ties thinned the load along a path](ties-thin-balanced-along-load.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
 - [A traced delay absorbed an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
 - [A trace's cell for both ways changed only one](trace-both-ways-column-goes-one-way.md)
+- [A trace's first row held from the run's start](trace-first-row-holds-from-zero.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
 - [A list of two numbers was read as one with decimals](tshark-lists-read-as-decimals.md)
 - [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
+- [Unanswered pings beside a rate made no outage](unanswered-pings-beside-a-rate-vanish.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
 - [Traffic with no satellite vanished after a host's loss](unlinked-traffic-vanishes-after-loss.md)
 - [An unquoted comma moved a row's values by one column](unquoted-comma-shifts-measure.md)
@@ -371,6 +410,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`cluster up` exited 0 while every saved result was missing](up-is-content-with-every-result-gone.md)
 - [`cluster up` exited 0 with saved results missing](up-is-content-with-results-missing.md)
 - [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
+- [`cluster up` took a piece of a saved run for its result](up-passes-a-saved-run-that-is-now-a-draft.md)
 - [Background users collapsed when their packets were reordered](users-collapse-when-reordered.md)
 - [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
 - [Users' loss under 0.1% seemed twofold off](users-loss-twofold-off.md)
@@ -379,3 +419,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
 - [Varying a default did nothing if every endpoint had its own](varied-default-that-nothing-takes.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)
+- [Varying a loss did nothing under a trace](varied-loss-undone-by-a-trace.md)
