@@ -6,7 +6,7 @@
 
 **Cause.** A tombstone does not say which cluster made it, and repair spreads every one.
 
-**Fix.** A host that `up` adds to a cluster forgets its tombstones before it starts, and gets the cluster's from the others. If it is running under another file, it is stopped before any host is started. The note of hosts has it as `joining` until an `up` succeeds, so a failed try changes nothing.
+**Fix.** A host that `up` adds to a cluster forgets its tombstones before it starts, and gets the cluster's from the others. If it is running under another file, it is stopped before any host is started. The note of hosts has it as `joining` until an `up` succeeds, so a failed try changes nothing. The first version went by the names in the note. A second check broke it with a machine that came back in its stand-in's name, and with a renamed file. It now goes by addresses, and asks the running hosts too.
 
 Naming the cluster in a tombstone was rejected: a cluster has no identity but its keys, which both files share. A host cannot tell by itself either, since joining another cluster looks like its own growing. So a host that is started by hand brings its removals with it.
 

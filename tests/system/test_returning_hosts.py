@@ -12,20 +12,26 @@ LENT = {"b": Place("m1"), "c": Place("m2")}
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("coming_back", ["stopped", "running", "at the second try"])
+@pytest.mark.parametrize(
+    "coming_back", ["stopped", "running", "at the second try", "for stand-ins", "renamed"]
+)
 def test_what_lent_hosts_removed_is_not_removed_when_they_return(skein, coming_back):
-    estate = Estate(skein, 3).edit(**STAYING, **LENT)
+    estate = Estate(skein, 4).edit(**STAYING, **LENT)
     estate.up()
     estate.save_a_run()
     estate.save_a_run()
     kept, removed = estate.saved[0].summary["run"], estate.saved.pop().summary["run"]
     lent = shutil.copy(estate.edit(**LENT).file, estate.file.with_name("lent.toml"))
-    estate.edit(**STAYING).up()
+    stand_ins = {"b": Place("m3"), "c": Place("m3", 7500)} if coming_back == "for stand-ins" else {}
+    estate.edit(**STAYING, **stand_ins).up()
     skein("rm", removed, *estate.options)
     skein("cluster", "up", lent, "--ssh", estate.ssh, "--skein", PROGRAM)
     skein("rm", kept, "--cluster", lent)
     if coming_back != "running":
         skein("cluster", "down", lent)
+    if coming_back == "renamed":
+        estate.file = estate.file.rename(estate.file.with_name("new.toml"))
+        estate.options = ("--cluster", estate.file)
     estate.edit(**STAYING, **LENT)
     if coming_back == "at the second try":
         (skein.folder / "m2/ssh-down").touch()
@@ -36,7 +42,8 @@ def test_what_lent_hosts_removed_is_not_removed_when_they_return(skein, coming_b
     assert removed not in skein("runs", *estate.options).stdout
 
 
-def test_the_halves_of_a_copied_folder_are_two_clusters(skein, local_cluster):
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_the_halves_of_a_copied_folder_are_two_clusters(skein, local_cluster, is_hidden):
     cluster = local_cluster(3)
     run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
     cluster.down()
@@ -46,8 +53,10 @@ def test_the_halves_of_a_copied_folder_are_two_clusters(skein, local_cluster):
     second.write_text("[[hosts]]".join([head, hosts[2]]))
     skein("cluster", "up", second)
     skein("rm", run, "--cluster", second)
+    hidden = second.rename(second.with_name("hidden")) if is_hidden else second
     cluster.up()
     skein("fetch", run, "--out", "fetched", *cluster.options)
+    hidden.rename(second)
     assert run not in skein("runs", "--cluster", second).stdout
     skein("cluster", "down", second)
 

@@ -13,6 +13,11 @@ std::optional<Setup> setup_if_it_answers(const HostDirectory& directory, size_t 
   return std::nullopt;
 }
 
+bool may_share_folder(const HostSpec& one, const HostSpec& other) {
+  return one.address == other.address &&
+         (one.name == other.name || one.port == other.port || one.data_in_file == other.data_in_file);
+}
+
 }  // namespace
 
 HostCensus::HostCensus(const HostDirectory& directory)
@@ -46,9 +51,11 @@ void HostCensus::ask_after(const std::vector<KnownHost>& hosts) {
     if (!host.setup) return false;
     const std::vector<std::string> theirs = host_names(host.setup->hosts);
     const std::filesystem::path file = host.setup->file;
-    host.has_moved_on = (file.filename() != cluster_.file.filename() ||
-                         (host.setup->is_by_cluster_up && is_second_file(file, cluster_))) &&
-                        std::ranges::find_first_of(theirs, own) == theirs.end();
+    std::error_code hidden;
+    const bool is_own = file == known_.file || std::filesystem::equivalent(file, cluster_.file, hidden);
+    host.has_moved_on =
+        (file.filename() != cluster_.file.filename() || (host.setup->is_by_cluster_up && !is_own)) &&
+        std::ranges::find_first_of(theirs, own) == theirs.end();
     return true;
   });
   // A host may be reached at several addresses.
@@ -90,15 +97,26 @@ bool HostCensus::is_joining(size_t position) const {
   const auto has = [](const auto& hosts, const HostSpec& spec) {
     return std::ranges::count(hosts, spec.name, &HostSpec::name) > 0;
   };
+  const auto is_it = [&](const HostSpec& spec) { return may_share_folder(spec, host); };
+  const auto is_its_peer = [&](const HostSpec& spec) {
+    return setups_[position] && spec.name != host.name && has(setups_[position]->hosts, spec);
+  };
   const std::vector<HostSpec> givers = directory_of(cluster_, leaving()).cluster().hosts;
-  const std::optional<Setup>& setup = setups_[position];
   bool has_others = false;
-  for (const auto& [spec, state] : known_.hosts) {
-    if (state == State::kJoining || state == State::kGivenUp) continue;
-    const bool is_renamed =
-        spec.address == host.address && (spec.port == host.port || spec.data_in_file == host.data_in_file);
-    if (spec.name == host.name || is_renamed || (setup && has(setup->hosts, spec))) return false;
-    has_others |= state == State::kMet && (has(cluster_.hosts, spec) || has(givers, spec));
+  for (const KnownHost& known : known_.hosts) {
+    if (known.state == State::kJoining || known.state == State::kGivenUp) continue;
+    if (is_it(known.spec) || is_its_peer(known.spec)) return false;
+    const bool stays = std::ranges::any_of(
+        cluster_.hosts, [&](const HostSpec& each) { return may_share_folder(known.spec, each); });
+    // One whose name stays may only have moved.
+    const bool hands_over = has(givers, known.spec) && !has(cluster_.hosts, known.spec);
+    has_others |= known.state == State::kMet && (stays || hands_over);
+  }
+  // A file with a new name has no note.
+  for (size_t other = 0; other < setups_.size(); ++other) {
+    const std::optional<Setup>& theirs = setups_[other];
+    has_others |= other != position && theirs && theirs->is_by_cluster_up && !has(theirs->hosts, host) &&
+                  std::ranges::none_of(theirs->hosts, is_it) && !is_its_peer(cluster_.hosts[other]);
   }
   return has_others;
 }

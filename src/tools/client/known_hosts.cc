@@ -41,15 +41,12 @@ std::filesystem::path known_hosts_note(const Cluster& cluster) {
   return cluster.credentials / (cluster.file.filename() += ".hosts");
 }
 
-bool is_second_file(const std::filesystem::path& file, const Cluster& cluster) {
-  std::error_code hidden;
-  return std::filesystem::exists(file, hidden) && !std::filesystem::equivalent(file, cluster.file);
-}
-
 KnownHosts read_known_hosts(const Cluster& cluster) try {
   const nlohmann::json note = nlohmann::json::parse(read_file(known_hosts_note(cluster)));
-  if (is_second_file(note.at("file").get<std::string>(), cluster)) return {};
-  KnownHosts known{.saved_runs = note.at("saved_runs")};
+  const std::filesystem::path file = note.at("file").get<std::string>();
+  std::error_code hidden;
+  if (std::filesystem::exists(file, hidden) && !std::filesystem::equivalent(file, cluster.file)) return {};
+  KnownHosts known{.saved_runs = note.at("saved_runs"), .file = file};
   std::ifstream later(later_runs_note(cluster));
   for (std::string run; later >> run;) known.saved_runs.insert(run);
   known.hosts = note.at("hosts").get<std::vector<KnownHost>>();

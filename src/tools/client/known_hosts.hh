@@ -25,13 +25,11 @@ struct KnownHost {
 struct KnownHosts {
   std::vector<KnownHost> hosts;
   std::set<std::string> saved_runs;  // As the last `up` or `down` saw them, and as clients have added since.
+  std::filesystem::path file;        // Where the cluster file was when the note was written.
 
   // It is added if need be.
   KnownHost& at(const HostSpec& spec);
 };
-
-// Whether `file` is there, and is not the cluster's. One that has gone may have been moved.
-bool is_second_file(const std::filesystem::path& file, const Cluster& cluster);
 
 // Empty if there is no note, or if it has been copied from that of a file which is still there.
 KnownHosts read_known_hosts(const Cluster& cluster);
