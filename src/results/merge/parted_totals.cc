@@ -30,6 +30,21 @@ RunTime first_difference(const Part& part, std::span<const Part> parts, HostSet 
   return first;
 }
 
+// In a gap that follows its loss, the side counts that host's births. This is their last checkpoint before
+// one.
+RunTime before_gap_without(HostId host, std::span<const Part> parts, HostSet side) {
+  RunTime before = kNever;
+  for (const Part& other : parts) {
+    const std::vector<PeerLoss>& losses = other.facts.losses;
+    const auto loss = std::ranges::find(losses, host, &PeerLoss::peer);
+    if (other.format < 8 || !contains(side, other.facts.host) || loss == losses.end()) continue;
+    const auto since = std::span{other.synthetic}.subspan(other.synthetic_at_loss[loss - losses.begin()]);
+    const auto last = std::ranges::adjacent_find(since, std::not_equal_to{}, &SyntheticTotals::skipped);
+    if (last != since.end()) before = std::min(before, last->time);
+  }
+  return before;
+}
+
 }  // namespace
 
 const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts, const Summary& summary) {
@@ -43,8 +58,9 @@ const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts,
   // Format 3 does not say when a host's satellites went down.
   size_t last = part.synthetic_at_loss[loss - losses.begin()];
   if (summary.part_format > 3) {
-    const RunTime parting = first_difference(part, parts, side);
+    RunTime parting = first_difference(part, parts, side);
     if (parting == kNever) return nullptr;
+    parting = std::min(parting, before_gap_without(part.facts.host, parts, side));
     for (last = 0; last + 1 < part.synthetic.size() && part.synthetic[last + 1].time <= parting;) ++last;
   }
   return &part.synthetic[last];

@@ -85,6 +85,24 @@ TEST(FiguresAfterFaults, OfBucketsNodesSecondsAndNoticesComeFromOneSideSinceForm
   }
 }
 
+// Both stand still in second 1, and skip births until the log parts them. h1's gap starts later.
+TEST(FiguresAfterFaults, HaveEachBirthOfAGapOnce) {
+  FakeRun run(2);
+  for (const uint8_t host : {0, 1}) {
+    FakeRun::Host& side = run.hosts[host];
+    side.totals.synthetic = {.offered = 10, .delivered = 10};
+    side.checkpoint(at_ms(1000));
+    lose_and_take_down(side, static_cast<HostId>(1 - host), at_ms(3100));
+    if (host == 1) side.totals.synthetic = {.offered = 11, .delivered = 11};
+    side.totals.synthetic_skipped = host == 0 ? 20 : 18;
+    side.checkpoint(at_ms(2000));
+    side.end(at_ms(4000));
+  }
+  const Totals totals = run.merge().totals;
+  EXPECT_EQ(totals.synthetic.offered, 20U);
+  EXPECT_EQ(totals.synthetic_skipped, 20U);
+}
+
 TEST(FiguresAfterFaults, HaveALinkThatWasTakenOverOnce) {
   FakeRun run(2, [](RunHeader& header) { header.record_loads = true; });
   for (const uint8_t host : {0, 1}) {
