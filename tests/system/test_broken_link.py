@@ -5,6 +5,7 @@ import time
 
 import pytest
 from support.program import DEGRADED, FINISHED
+from support.scenario import endpoint, scenario
 from support.trial import Trial
 from support.waiting import wait_until
 
@@ -91,3 +92,21 @@ def test_streams_go_by_another_host_when_their_relay_dies_and_back_when_the_link
     result = trial.finish(DEGRADED)
     trial.check(result)
     assert result.lost_hosts == {relay}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("sender, receiver", [("h1", "h2"), ("h2", "h1")])
+def test_a_link_that_drops_only_large_packets_goes_by_a_relay(skein, machines, sender, receiver):
+    cluster = machines(3)
+    cluster.start()
+    settings = scenario(
+        duration="6 s",
+        endpoints=[endpoint("london", host="h1"), endpoint("rome", host="h2")],
+        apps=[{"on": "london", "command": "ping -q -i 0.05 -s 1400 rome"}],
+    )
+    run = skein.start_run(settings, *cluster.options, "--hosts", 3, "--sync", "exact")
+    skein.wait_for_run_time(run, 0.5, *cluster.options)
+    cluster.network.drop_over([sender], [receiver], 1400)
+    result = run.result(timeout=60)
+    real = result.summary["real"]
+    assert not result.lost_hosts and real["delivered"] == real["offered"] > 0

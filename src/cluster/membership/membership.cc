@@ -108,10 +108,12 @@ void Membership::keep(Lease& lease) const {
 
 void Membership::mend_links(Nanos now, Actions& actions) {
   const std::vector<HostId> peers = hosts_in(present_ & heard_);
-  in_touch_ = 0;
+  beating_ = in_touch_ = 0;
   for (const HostId peer : peers) {
     const Peer& known = peers_[index_of(peer)];
-    if (now - known.heartbeat < timeout_.probe_after() && !known.link.is_relayed()) in_touch_ |= only(peer);
+    if (now - known.heartbeat >= timeout_.probe_after()) continue;
+    beating_ |= only(peer);
+    if (!known.link.is_relayed()) in_touch_ |= only(peer);
   }
   for (const HostId peer : peers) {
     Peer& known = peers_[index_of(peer)];

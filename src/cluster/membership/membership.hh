@@ -50,6 +50,8 @@ class Membership {
   HostSet present() const { return present_; }
   // Present peers that may be about to be lost. Call it just after a tick.
   HostSet suspected(Nanos now) const { return silent_for(timeout_.suspect_after(), now); }
+  // Those whose heartbeats were on time at the last tick, by whatever way.
+  HostSet beating() const { return beating_; }
   // Adds what a peer needs, to tell after a stall whether it was given up.
   void fill_in(Heartbeat& beat, HostId to) const;
   HostTimeout timeout() const { return timeout_; }
@@ -84,7 +86,7 @@ class Membership {
   HostSet present_;
   HostSet heard_ = 0;  // The rest are still connecting to others, which has a deadline of its own.
   std::optional<Nanos> last_tick_;
-  HostSet present_at_tick_ = 0, warned_ = 0, in_touch_ = 0;
+  HostSet present_at_tick_ = 0, warned_ = 0, beating_ = 0, in_touch_ = 0;
   OwnStalls stalls_;
   std::optional<Doubt> doubt_;
   bool is_given_up_ = false;

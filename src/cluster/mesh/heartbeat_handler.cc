@@ -121,6 +121,7 @@ void HeartbeatHandler::watch_peers(Nanos now) {
     roster_.cut(actions.blocked, fmt::format("its connection passed nothing for {:g} s",
                                              to_seconds(timeout.longest_blockage())));
   }
+  beating_ = membership_.beating();
   for (const PeerCall call : actions.probes)
     if (is_worth_calling(call.peer)) prober_.probe(call);
   for (const PeerCall call : actions.renewals)

@@ -23,6 +23,7 @@ class HeartbeatHandler final : public MessageHandler {
   // Any thread. Peers that have sent a heartbeat, and those that Membership suspects.
   HostSet heard() const { return heard_; }
   HostSet suspected() const { return suspected_; }
+  HostSet beating() const { return beating_; }
   // Any thread. A probe between the two hosts has just been answered, whichever of them made it.
   void hear_probe(PeerCall call) { note({call, own_time(), /*is_renewal=*/false}); }
   // Any thread. The streams to that peer have just moved to new sockets.
@@ -71,7 +72,7 @@ class HeartbeatHandler final : public MessageHandler {
   std::atomic<bool> settled_{false};
   std::atomic<bool> apart_{false};
   std::atomic<HostSet> heard_{0};
-  std::atomic<HostSet> suspected_{0};
+  std::atomic<HostSet> suspected_{0}, beating_{0};
 };
 
 }  // namespace skein

@@ -116,7 +116,9 @@ class Mesh::State {
 
   std::shared_ptr<Connection> make(PeerCall call, MeshCall purpose, Deadline deadline, Stream stream = {},
                                    const std::function<void()>& on_open = {}) const {
-    const Greeting greeting{Service::kMesh, settings.run, index_of(stream), purpose};
+    Greeting greeting{Service::kMesh, settings.run, index_of(stream), purpose};
+    // While heartbeats pass, no sign of life is needed, and the call is to find a way for the other streams.
+    greeting.is_padded = contains(heartbeats.beating(), call.peer);
     return call.is_relayed()
                ? dial_through(credentials, spec_of(call.way), spec_of(call.peer), greeting, deadline)
                : dial(credentials, spec_of(call.peer), greeting, deadline, on_open);

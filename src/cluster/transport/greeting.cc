@@ -34,7 +34,8 @@ std::shared_ptr<Connection> greet_over(FileDescriptor socket, const Credentials&
   if (stream->peer() != host.name) throw Refused(fmt::format("it is {} that answers there", stream->peer()));
   auto connection = std::make_shared<Connection>(std::move(stream));
   connection->send(encode(greeting), deadline);
-  if (const std::string reason = connection->receive(deadline); !reason.empty()) throw Refused(reason);
+  if (const std::string reason = connection->receive(deadline); reason != greeting.padding())
+    throw Refused(reason);
   return connection;
 }
 
@@ -47,7 +48,7 @@ std::string encode(const Greeting& greeting) {
   fields.number(greeting.protocol).text(greeting.version);
   fields.number(greeting.service).text(greeting.run).number(greeting.stream);
   if (greeting.service == Service::kMesh)
-    fields.number(greeting.call).text(greeting.onward).flag(greeting.is_relayed);
+    fields.number(greeting.call).text(greeting.onward).flag(greeting.is_relayed).text(greeting.padding());
   for (const std::string& name : greeting.silent) fields.text(name);
   return fields.take();
 }
@@ -70,6 +71,7 @@ Greeting decode_greeting(std::string_view message) {
     greeting.call = fields.number<MeshCall>();
     greeting.onward = fields.text();
     greeting.is_relayed = fields.flag();
+    greeting.is_padded = !fields.text().empty();
   }
   while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
     greeting.silent.emplace_back(fields.text());

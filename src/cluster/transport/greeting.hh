@@ -37,6 +37,12 @@ struct Greeting {
   std::vector<std::string> silent;  // For kControl: hosts for which the caller has already waited in vain.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;
+  // For kMesh. The call must pass full-size packets both ways, which a path that has lost some of its MTU may
+  // drop in silence.
+  bool is_padded = false;
+
+  // It goes with the greeting, and is also the answer that accepts it. It fills a jumbo frame.
+  std::string padding() const { return is_padded ? std::string(9000, ' ') : std::string{}; }
 };
 
 std::string encode(const Greeting& greeting);

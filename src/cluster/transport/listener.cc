@@ -56,7 +56,7 @@ FileDescriptor listen_as(const HostSpec& host) {
 }  // namespace
 
 std::shared_ptr<Connection> Caller::accept() {
-  connection_->send("", after(kGreetingTime));
+  connection_->send(greeting().padding(), after(kGreetingTime));
   return connection_;
 }
 

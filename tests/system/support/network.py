@@ -123,6 +123,10 @@ class Network:
             f"add element ip faults barred {{ {pairs} }}'"
         )
 
+    def drop_over(self, senders, receivers, size):
+        """As a tunnel does that has no path MTU discovery."""
+        self.shell(f"nft '{self._between(senders, receivers)} meta length > {size} drop'")
+
     def lose(self, machines, one_in):
         self.shell(f"nft '{self._between(machines, machines)} numgen inc mod {one_in} == 0 drop'")
 
