@@ -28,6 +28,8 @@ class StepSeries {
 
   bool empty() const { return !steps_; }
   bool has_stand_in() const { return measured_from_ > Nanos{0}; }
+  // A logger's first row is seldom at 0 exactly.
+  bool holds_throughout() const { return !empty() && measured_from_ <= std::chrono::milliseconds{100}; }
   RunTime measured_from() const { return RunTime{measured_from_ - offset_}; }
   bool is_measured(RunTime time) const { return !empty() && std::max(time, RunTime{}) >= measured_from(); }
   Step at(RunTime time) const;

@@ -292,7 +292,8 @@ void start_on_track(const Reading& reading, const Section& section, const DrawnT
 bool trace_hides(const Endpoint& endpoint, std::string_view key) {
   const auto hides = [](const LinkTrace& trace, std::string_view what) {
     if (what == "loss") return trace.replaces_loss;
-    return (what == "rate" || what == "rate_max") && trace.replaces_rate() && !trace.rate_bps.has_stand_in();
+    return (what == "rate" || what == "rate_max") && trace.replaces_rate() &&
+           trace.rate_bps.holds_throughout();
   };
   if (key.starts_with("up_")) return hides(endpoint.up_trace, key.substr(3));
   if (key.starts_with("down_")) return hides(endpoint.down_trace, key.substr(5));

@@ -28,14 +28,19 @@ bool Hole::is_long() const {
 
 std::vector<Nanos> HoleFinder::sorted_steps() const {
   std::vector<Nanos> steps;
-  for (size_t row = 1; row < rows_.size(); ++row) steps.push_back(rows_[row].time - rows_[row - 1].time);
+  std::optional<Nanos> last;
+  for (const Entry& row : rows_) {
+    if (!row.sets_pace) continue;
+    if (last) steps.push_back(row.time - *last);
+    last = row.time;
+  }
   std::ranges::sort(steps);
   return steps;
 }
 
 std::optional<Nanos> HoleFinder::hidden_pace() const {
-  if (rows_.size() <= kMostTypedRows) return std::nullopt;
   const std::vector<Nanos> steps = sorted_steps();
+  if (steps.size() < kMostTypedRows) return std::nullopt;
   const Nanos short_step = step_at_percentile(steps, 5);
   const Nanos pace =
       step_at_percentile({steps.begin(), std::ranges::upper_bound(steps, short_step + short_step / 2)}, 50);
@@ -53,8 +58,8 @@ std::optional<Nanos> HoleFinder::hidden_pace() const {
 }
 
 std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) const {
-  if (rows_.size() < 3) return {};
   const std::vector<Nanos> steps = sorted_steps();
+  if (steps.size() < 2) return {};
   const bool is_steady = pace || are_steady(steps);
   if (!is_steady && !is_dated) return {};
   const Nanos usual = pace.value_or(step_at_percentile(steps, is_steady ? 50 : 90));
@@ -79,11 +84,16 @@ std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) co
 }
 
 std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated) const {
-  if (std::ranges::none_of(rows_, &Entry::lacks_ping)) return {};
   HoleFinder pings;
-  for (const Entry& row : rows_) {
-    if ((!row.lacks_ping && row.kind != Row::kEmpty) || &row == &rows_.back()) pings.add(row);
+  bool some_lack = false;
+  for (Entry row : rows_) {
+    some_lack |= row.lacks_ping && row.kind == Row::kWorking;
+    row.sets_pace = !row.lacks_ping && row.kind != Row::kEmpty;
+    // Other rows only tell when the link goes down or comes back, and when the log ends.
+    const bool is_turn = row.lacks_ping && !pings.rows_.empty() && row.kind != pings.rows_.back().kind;
+    if (row.sets_pace || is_turn || row.line == rows_.back().line) pings.add(row);
   }
+  if (!some_lack) return {};
   return pings.holes(is_dated, pings.hidden_pace());
 }
 

@@ -31,6 +31,7 @@ class HoleFinder {
     Row kind = Row::kEmpty;
     bool lacks_ping = false;  // It has other values.
     std::optional<double> ping_number;
+    bool sets_pace = true;
   };
 
   void add(const Entry& row) { rows_.push_back(row); }

@@ -82,7 +82,7 @@ class TraceRows {
       for (TraceLane& lane : lanes) has_value = add(lane, trace.start) || has_value;
       const bool is_down = std::ranges::any_of(lanes, &TraceLane::is_down);
       using Row = HoleFinder::Row;
-      const bool lacks_ping = has_value && !is_down && delay == kRoundTrip && !has_round_trip_;
+      const bool lacks_ping = has_value && delay == kRoundTrip && !has_round_trip_;
       holes.add({table_.time(), table_.line(),
                  !has_value ? Row::kEmpty
                  : is_down  ? Row::kDown
@@ -90,8 +90,7 @@ class TraceRows {
                  lacks_ping, parse_number(table_.text(kPingNumber))});
       if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
     }
-    for (LinkTrace* const way : {&trace.up, &trace.down})
-      way->replaces_loss = way->loss.is_measured(RunTime{});
+    for (LinkTrace* const way : {&trace.up, &trace.down}) way->replaces_loss = way->loss.holds_throughout();
     if (lanes[0].has_shares) trace.up.mean_share = trace.up.rate_bps.mean();
     if (lanes[1].has_shares) trace.down.mean_share = trace.down.rate_bps.mean();
     const std::vector<Hole> unanswered =

@@ -62,6 +62,7 @@ TEST(IdleSettings, ATraceCannotUndoARateThatIsSet) {
     EXPECT_THAT(refusal_of([&] { load(keys, "0,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"); }),
                 HasSubstr("gives this throughout"));
     EXPECT_NO_THROW(load(keys, "0,1 Mbit/s", "endpoints.a.down_rate=5Mbit/s"));
+    EXPECT_THROW(load(keys, "0.001,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"), InputError);
     EXPECT_NO_THROW(load(keys, "0,\n1,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"));
   }
 }

@@ -53,6 +53,17 @@ TEST(RecordedTrace, PingsHaveTheirOwnHolesBesideARate) {
   }
 }
 
+TEST(RecordedTrace, RowsWithNoRateDoNotSetThePaceOfPings) {
+  std::string text = "time_s,rtt_ms,down_mbps\n";
+  for (int row = 0; row < 600; ++row) {
+    const bool is_answered = row % 10 == 0 && (row < 200 || row >= 300);
+    text += fmt::format("{},{},{}\n", row / 10.0, is_answered ? "40" : "", row >= 200 && row < 250 ? 0 : 50);
+  }
+  const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'", text).down_trace.loss;
+  EXPECT_EQ(loss.at(RunTime{}).end, RunTime{26s});
+  EXPECT_EQ(loss.at(RunTime{26s}).end, RunTime{30s});
+}
+
 TEST(RecordedTrace, NoHoleLiesBetweenAPingAndTheNext) {
   std::string text = "timestamp,icmp_seq,rtt_ms\n";
   for (int ping = 0; ping < 60; ++ping) {
