@@ -8,6 +8,8 @@
 
 **Fix.** `cluster up` already notes beside the keys which hosts it gave up in silence. If one of those answers and another host does not, the client refuses `last`.
 
+**A fault of that fix.** A model that tried to break it put the host back under another file's name. The first note still had it given up, so `last` refused for good. A `cluster up` that succeeds now takes its hosts out of every such note.
+
 **Limit.** A client with its own earlier copy of the keys has no such note. It and the dropped host see bit for bit what they would if the other had only died, and `last` is promised then.
 
 **Test.** `test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last`.

@@ -211,6 +211,13 @@ def test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last(s
     assert "gone on without b" in told.stderr
     skein("fetch", estate.saved[0].summary["run"], "--out", "fetched", "--cluster", old)
 
+    estate.file = old
+    estate.up()
+    estate.crash("m0")
+    assert (
+        estate.saved[1].summary["run"] in skein("fetch", "last", "--out", "fetched", "--cluster", old).stdout
+    )
+
 
 @pytest.mark.slow
 def test_a_results_second_machine_stays_until_the_new_one_has_room(skein):

@@ -57,6 +57,7 @@ void forget_former_hosts(const Cluster& cluster, const HostCensus& census, const
       known.hosts.push_back({host.spec, KnownHost::State::kGivenUp});
   }
   write_known_hosts(cluster, known);
+  take_back_given_up(cluster);
 }
 
 // Hosts that have left the file while they were down may have had runs of which the others have only a piece,

@@ -56,21 +56,39 @@ KnownHosts read_known_hosts(const Cluster& cluster) try {
   return {};
 }
 
-bool was_given_up(const Cluster& cluster, const HostSpec& host) {
-  const auto is_it = [&](const KnownHost& known) {
-    return known.state == KnownHost::State::kGivenUp && known.spec.is_at(host);
-  };
+static bool is_given_up(const KnownHost& known, const HostSpec& host) {
+  return known.state == KnownHost::State::kGivenUp && known.spec.is_at(host);
+}
+
+// Those of every file that has these keys.
+static void for_each_note(const Cluster& cluster, const auto& visit) {
   std::error_code hidden;
   for (const std::filesystem::path& file : std::filesystem::directory_iterator(cluster.credentials, hidden)) {
-    if (file.extension() != ".hosts") continue;
     try {
-      const nlohmann::json note = nlohmann::json::parse(read_file(file));
-      if (std::ranges::any_of(note.at("hosts").get<std::vector<KnownHost>>(), is_it)) return true;
+      if (file.extension() == ".hosts") visit(file, nlohmann::json::parse(read_file(file)));
     } catch (const std::exception& error) {
-      spdlog::debug("{} tells of no host: {}", file.string(), error.what());
+      spdlog::debug("{} is left out: {}", file.string(), error.what());
     }
   }
-  return false;
+}
+
+bool was_given_up(const Cluster& cluster, const HostSpec& host) {
+  bool was = false;
+  for_each_note(cluster, [&](const std::filesystem::path& /*file*/, const nlohmann::json& note) {
+    for (const nlohmann::json& known : note.at("hosts")) was |= is_given_up(known.get<KnownHost>(), host);
+  });
+  return was;
+}
+
+void take_back_given_up(const Cluster& cluster) {
+  for_each_note(cluster, [&](const std::filesystem::path& file, nlohmann::json note) {
+    const auto is_back = [&](const nlohmann::json& known) {
+      return std::ranges::any_of(
+          cluster.hosts, [&](const HostSpec& host) { return is_given_up(known.get<KnownHost>(), host); });
+    };
+    if (std::erase_if(note.at("hosts").get_ref<nlohmann::json::array_t&>(), is_back) > 0)
+      replace_file(file, note.dump(1));
+  });
 }
 
 void write_known_hosts(const Cluster& cluster, const KnownHosts& known) try {

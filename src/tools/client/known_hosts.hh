@@ -39,6 +39,8 @@ void write_known_hosts(const Cluster& cluster, const KnownHosts& known);
 void note_saved_run(const Cluster& cluster, const std::string& run);
 // Whether that host was silent when it left some file that has these keys, and so has not heard of it.
 bool was_given_up(const Cluster& cluster, const HostSpec& host);
+// Once all its hosts go by this file, none of them is given up in any note.
+void take_back_given_up(const Cluster& cluster);
 std::filesystem::path known_hosts_note(const Cluster& cluster);
 
 }  // namespace skein
