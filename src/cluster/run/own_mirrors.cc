@@ -61,6 +61,7 @@ void OwnMirrors::start(const std::filesystem::path& output) {
 
 void OwnMirrors::stop() {
   renewing_ = {};
+  resending_.clear();
   output_.reset();
 }
 
@@ -87,69 +88,77 @@ void OwnMirrors::renew(const std::stop_token& stop) {
   bool was_short = false;
   for (Nanos rest = kFirstRenewal; !stop.stop_requested(); rest = std::min(2 * rest, kBetweenRenewals)) {
     rest_for(rest, stop);
-    for (Mirror& mirror : mirrors_) send_what_was_missed(mirror, stop);
     if (!std::exchange(was_short, next_holder(0).has_value()) && peers_.mesh().lost() != 0) continue;
     HostSet tried = 0;
     while (const std::optional<HostId> holder = next_holder(tried)) {
       if (stop.stop_requested() || index_of(next_terms_.holder) == UINT16_MAX) return;
       tried |= only(*holder);
-      make_mirror(*holder, stop);
+      make_mirror(*holder);
     }
   }
 }
 
-void OwnMirrors::make_mirror(HostId holder, const std::stop_token& stop) try {
+void OwnMirrors::make_mirror(HostId holder) try {
   mirrors_.push_back(add_outsider(
       holder, dial(credentials_, cluster_[holder], {Service::kMirror}, after(kHolderAnswersWithin))));
   spdlog::info("run {}: {} is sent a new mirror of this host", next_terms_.run, cluster_[holder].name);
   output_->add(mirrors_.back().number, true);
-  mirrors_.back().sent = 0;
-  send_what_was_missed(mirrors_.back(), stop);
+  resending_.emplace_back([this, number = mirrors_.back().number](const std::stop_token& stop) {
+    guarded([&] { send_from_the_start(number, stop); });
+  });
 } catch (const std::runtime_error& error) {
   spdlog::debug("no mirror on {}: {}", cluster_[holder].name, error.what());
 }
 
+// A disk that fails to give the rest is asked again, ever less often.
+void OwnMirrors::send_from_the_start(HostId number, const std::stop_token& stop) {
+  name_and_pin_thread("skein-resending", {});
+  uint64_t sent = 0;
+  for (Nanos rest = kFirstRenewal; !stop.stop_requested() && !peers_.mirror_feed().has_ended(number);
+       rest *= 2) {
+    try {
+      if (join(number, sent) || send_from_disk(number, sent, stop)) return;
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("mirror {} is not whole yet: {}", index_of(number), error.what());
+    }
+    rest_for(rest, stop);
+  }
+}
+
 // As much as the part grows by goes at once, as to any mirror. The rest yields to the packets.
-void OwnMirrors::send_what_was_missed(Mirror& mirror, const std::stop_token& stop) {
+bool OwnMirrors::send_from_disk(HostId number, uint64_t& sent, const std::stop_token& stop) {
   MirrorFeed& feed = peers_.mirror_feed();
-  if (!mirror.sent || feed.has_ended(mirror.number) || std::chrono::steady_clock::now() < mirror.next_try ||
-      join(mirror))
-    return;
   OutputPace pace;
-  uint64_t to_skip = *mirror.sent, matched = appended_, allowed = pace.slice();
-  const auto send = [&](std::string_view block) {
+  uint64_t to_skip = sent, matched = appended_, allowed = pace.slice();
+  bool has_joined = false;
+  spool_.read_back([&](std::string_view block) {
     const size_t skipped = std::min<uint64_t>(to_skip, block.size());
     to_skip -= skipped;
     for (block.remove_prefix(skipped); !block.empty();) {
       const std::string_view slice = block.substr(0, allowed);
-      feed.send(mirror.number, slice);
-      *mirror.sent += slice.size();
+      feed.send(number, slice);
+      sent += slice.size();
       block.remove_prefix(slice.size());
-      if ((allowed -= slice.size()) > 0) continue;
-      const std::optional<Nanos> trip = feed.round_trip(mirror.number, stop);
+      allowed -= slice.size();
+      if (allowed > 0) continue;
+      const std::optional<Nanos> trip = feed.round_trip(number, stop);
       if (!trip) return false;
       rest_for(std::max(pace.rest_after(*trip), kBetweenResentSlices - *trip), stop);
       const uint64_t before = std::exchange(matched, appended_);
       allowed = pace.slice() + (matched - before);
     }
-    return !stop.stop_requested() && !join(mirror);
-  };
-  const auto began = std::chrono::steady_clock::now();
-  try {
-    spool_.read_back(send);
-  } catch (const std::runtime_error& error) {
-    spdlog::debug("no whole mirror on {} yet: {}", cluster_[mirror.holder].name, error.what());
-  }
-  mirror.next_try = after(std::chrono::steady_clock::now() - began);
+    has_joined = join(number, sent);
+    return !has_joined && !stop.stop_requested();
+  });
+  return has_joined;
 }
 
-bool OwnMirrors::join(Mirror& mirror) {
+bool OwnMirrors::join(HostId number, uint64_t sent) {
   const std::lock_guard lock(appending_);
-  const std::optional<std::string> rest = spool_.rest_from(mirror.sent.value());
+  const std::optional<std::string> rest = spool_.rest_from(sent);
   if (!rest) return false;
-  peers_.send_to_mirror(mirror.number, *rest);
-  up_to_date_.push_back(mirror.number);
-  mirror.sent.reset();
+  peers_.send_to_mirror(number, *rest);
+  up_to_date_.push_back(number);
   return true;
 }
 

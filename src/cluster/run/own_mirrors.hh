@@ -32,19 +32,18 @@ class OwnMirrors {
   struct Mirror {
     HostId holder;  // A position in the cluster file.
     HostId number;  // As the MirrorFeed knows it.
-    // Of the part, until a new mirror has caught up. If the disk does not give the rest, it is asked again.
-    std::optional<uint64_t> sent;
-    Deadline next_try{};
   };
 
   Mirror add_outsider(HostId holder, std::shared_ptr<Connection> connection);
   // The best host for one more mirror, if one is wanted.
   std::optional<HostId> next_holder(HostSet tried) const;
   void renew(const std::stop_token& stop);
-  void make_mirror(HostId holder, const std::stop_token& stop);
-  void send_what_was_missed(Mirror& mirror, const std::stop_token& stop);
+  void make_mirror(HostId holder);
+  void send_from_the_start(HostId number, const std::stop_token& stop);
+  // Goes on from `sent`, and returns whether the mirror has joined. Throws what the disk does.
+  bool send_from_disk(HostId number, uint64_t& sent, const std::stop_token& stop);
   // Has append() go on from what was sent, if the spool still has the rest in memory.
-  bool join(Mirror& mirror);
+  bool join(HostId number, uint64_t sent);
 
   const Cluster& cluster_;
   const Credentials& credentials_;
@@ -62,6 +61,7 @@ class OwnMirrors {
   MirrorTerms next_terms_;
   std::vector<Mirror> mirrors_;
   std::optional<OutputFeed> output_;
+  std::vector<std::jthread> resending_;
   std::jthread renewing_;
 };
 

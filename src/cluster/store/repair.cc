@@ -26,9 +26,12 @@ std::string describe_unrestored(Store& store, const ObjectInfo& info) {
 }
 
 // A mirror has other mirrors and its original beside it, and may yet be superseded. It gets copies only once
-// its run is over or has a result.
-std::set<std::string> runs_still_mirrored(const Catalog& all) {
+// its run is over or has a result. A peer that is still awaited may be in any run.
+std::set<std::string> runs_still_mirrored(const Catalog& all, bool awaits_peers) {
   std::set<std::string> runs = all.running;
+  for (const Holding& holding : all.objects) {
+    if (awaits_peers) runs.insert(holding.info.key.run);
+  }
   for (const Holding& holding : all.objects) {
     if (holding.info.key.name.starts_with(kRevisionPrefix)) runs.erase(holding.info.key.run);
   }
@@ -74,7 +77,7 @@ RepairReport Replicator::try_repair() {
   awaits_peers_ =
       awaits_peers_ && !all.has_every_host() && scheduler_.now() < *first_survey_ + kPeersStartWithin;
   bool is_behind = false;
-  const std::set<std::string> mirrored = runs_still_mirrored(all);
+  const std::set<std::string> mirrored = runs_still_mirrored(all, awaits_peers_);
   for (const Holding& holding : all.objects) {
     if (is_mirror_name(holding.info.key.name) && mirrored.contains(holding.info.key.run)) {
       amiss_ = true;
