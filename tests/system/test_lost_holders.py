@@ -176,6 +176,36 @@ def test_a_disk_that_is_lost_while_its_output_is_copied_leaves_a_result(skein, m
     assert (skein.folder / "after/apps/w/data").read_bytes() == written
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "first, wiped, is_saved", [("h2", "h0 h1", False), ("h0", "h0 h1", True), ("h1 h2", "h0", True)]
+)
+def test_a_holder_vouches_alone_only_if_it_outlived_the_run(skein, local_cluster, first, wiped, is_saved):
+    cluster = local_cluster(3)
+    run = MirroredRun(skein, cluster, 1)
+    for holder in "h1", "h2":
+        run.wait_for_mirror_on(holder)
+        wait_until(lambda: run.files(holder, "mirrored/*"), "the holder's note")
+    if is_saved:
+        run.client.signal(signal.SIGKILL)
+        os.kill(cluster.pid("h1"), signal.SIGSTOP)  # So that no result is written yet.
+    pids = {name: cluster.pid(name) for name in cluster.names}
+    for name in first.split():
+        kill(pids.pop(name))
+    if first == "h0":
+        wait_until(lambda: run.files("h2", "vouched/*"), "the holder to see that")
+    if not is_saved:
+        skein("stop", *cluster.options, expect=None)
+        assert "\nsaved: " in run.client.wait().stdout
+    for pid in pids.values():
+        kill(pid)
+    for name in wiped.split():
+        shutil.rmtree(cluster.folder / name / "store")
+    skein("cluster", "up", cluster.file, expect=None)
+    fetch = skein("fetch", run.id, "--out", "after", *cluster.options, expect=None)
+    assert ("\nsaved: " in fetch.stdout) == is_saved
+
+
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):
     cluster = local_cluster(3)
     head, *hosts = cluster.file.read_text().split("[[hosts]]")

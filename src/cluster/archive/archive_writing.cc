@@ -40,15 +40,15 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
   const nlohmann::json listed = nlohmann::json::parse(first.summary).value("hosts", nlohmann::json::array());
   const size_t hosts = std::max<size_t>(listed.size(), view.start().value_or(RunStart{}).hosts);
   HostSet missing = unaccounted_hosts(first, hosts) & ~(view.cut_hosts() & ~view.unfinished_hosts());
-  // For a run's only host, a disk that mirrored it vouches as a second host's would.
-  const size_t stand_ins = hosts == 1 && view.has_mirror_witness ? 1 : 0;
+  // For a run's only host, the disks that mirrored it vouch as a second host's would.
+  const size_t stand_ins = hosts == 1 && view.votes >= kEnoughVotes ? 1 : 0;
   // A saved result is on two disks at least, so that many hosts may have gone on and saved it for the client.
   if (view.find({kLeftToHosts}) == nullptr &&
       std::cmp_greater_equal(std::popcount(view.unfinished_hosts()), std::min<size_t>(2, hosts + stand_ins)))
     missing |= view.unfinished_hosts();
   // Hosts conclude a run within seconds, so copies that lack its result were probably made too soon. A single
   // store may hold a deserted run for ever.
-  const bool are_copies = view.start() && view.witnesses == 0 && !view.has_mirror_witness &&
+  const bool are_copies = view.start() && view.witnesses == 0 && view.votes == 0 &&
                           (is_replicated() || view.unfinished_hosts() != 0);
   bool lacks_files = std::ranges::any_of(view.lost, is_app_files_name);
   // If the rules above can do without a host's disk, they can do without the files on it.

@@ -85,7 +85,7 @@ std::map<std::string, RunView> views_of(const Catalog& catalog, const std::vecto
     view.unreachable = catalog.unreachable;
     view.attendees = catalog.attendees;
     view.witnesses = catalog.witnesses;
-    view.has_mirror_witness = catalog.has_mirror_witness;
+    view.votes = catalog.votes;
   }
   return views;
 }

@@ -19,7 +19,7 @@ struct RunView {
   std::vector<std::string> unreachable;  // Hosts that did not answer.
   std::set<std::string> attendees;       // As in Catalog.
   size_t witnesses = 0;
-  bool has_mirror_witness = false;
+  unsigned votes = 0;
   bool running = false;  // Some host is still in it.
   bool removed = false;
 

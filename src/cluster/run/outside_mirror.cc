@@ -142,12 +142,21 @@ void keep_mirror(Caller& caller, Archive& archive) {
   if (!is_valid({terms.run, kScenarioObject}) || index_of(terms.from) >= kMaxHosts)
     throw WireError("a mirror is asked for an impossible run");
   MirrorIntake intake(archive, terms.run, terms.holder);
-  std::shared_ptr<void> open = archive.replicator()->attendance().open_mirrors().add(
-      terms.run, terms.from, [&] { connection->shut_down(); });
-  // Aside, since the sender must not wait for a sync. Without the note, the disk is only no witness.
-  const auto noting = std::async(std::launch::async, [&] { archive.store().note_mirroring(terms.run); });
+  Replicator& replicator = *archive.replicator();
+  std::atomic<bool> is_closed_here = false;
+  std::shared_ptr<void> open = replicator.attendance().open_mirrors().add(terms.run, terms.from, [&] {
+    is_closed_here = true;
+    connection->shut_down();
+  });
+  // Aside, since the sender must not wait for a sync. Without the note, the disk only has no vote. Two hosts
+  // save nothing without each other.
+  const auto noting = std::async(std::launch::async, [&] {
+    replicator.hosts() == 2 ? archive.store().vouch_for(terms.run)
+                            : archive.store().note_mirroring(terms.run);
+  });
   const auto dropping = std::async(std::launch::async,
                                    [&] { drop_superseded_mirrors(archive.store(), terms.run, terms.from); });
+  bool has_said_goodbye = false;
   try {
     for (std::string message; (message = connection->receive(after(kLongestStall))) != kMirrorGoodbye;) {
       if (message == kMirrorEcho) {
@@ -156,15 +165,25 @@ void keep_mirror(Caller& caller, Archive& archive) {
         connection->send(encode_peer_message(OutputTaken{}), after(terms.patience));
       }
     }
+    has_said_goodbye = true;
   } catch (const std::exception& error) {
     spdlog::warn("run {}: the mirror of {} ends here: {}", terms.run, connection->peer(), error.what());
   }
+  const bool has_hung_up = !is_closed_here;
   connection->shut_down();
   const bool has_some = intake.mirrors().seal();
+  // A sender that has only fallen silent may go on, and have its run saved without this host.
+  if (!has_hung_up) open.reset();
+  const bool is_over = has_some && replicator.catalog(terms.run).running.empty();
+  try {
+    if (has_some && (has_said_goodbye || (has_hung_up && is_over))) archive.store().vouch_for(terms.run);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot note the end of run {}: {}", terms.run, error.what());
+  }
   open.reset();
   // Otherwise the result or repair will copy them, if they are still needed then.
-  if (has_some && archive.replicator()->catalog(terms.run).running.empty()) intake.mirrors().save();
-  archive.replicator()->survey_soon();
+  if (is_over) intake.mirrors().save();
+  if (has_some) replicator.survey_soon();
 }
 
 }  // namespace skein

@@ -19,7 +19,7 @@ Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories) {
     catalog.running.insert(inventory.running.begin(), inventory.running.end());
     catalog.reachable.push_back(host);
     catalog.witnesses += inventory.witness ? 1 : 0;
-    catalog.has_mirror_witness |= inventory.has_mirrored;
+    catalog.votes += inventory.votes;
     catalog.has_unsealed |= inventory.has_unsealed;
     catalog.all_caught_up = catalog.all_caught_up && inventory.caught_up;
     catalog.any_caught_up = catalog.any_caught_up || inventory.caught_up;

@@ -32,8 +32,8 @@ struct Catalog {
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;
   size_t witnesses = 0;
-  bool has_mirror_witness = false;  // Some host has the very disk that mirrored it from outside.
-  bool has_unsealed = false;        // Some host has a stream of it that is not yet an object.
+  unsigned votes = 0;         // Of the disks outside it. See Store::votes_on.
+  bool has_unsealed = false;  // Some host has a stream of it that is not yet an object.
   bool all_caught_up = true, any_caught_up = false;
 
   bool has_every_host() const { return unreachable.empty(); }

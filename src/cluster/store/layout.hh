@@ -16,6 +16,7 @@ inline constexpr const char* kRemovedFolder = "removed";
 // Holds a file RUN, with its own identity in it, for each run that this disk's host has been in.
 inline constexpr const char* kAttendedFolder = "attended";
 inline constexpr const char* kMirroredFolder = "mirrored";
+inline constexpr const char* kVouchedFolder = "vouched";
 inline constexpr const char* kIndexesFolder = "indexes";
 // Holds small files that make room for a tombstone by going.
 inline constexpr const char* kSpareFolder = "spare";

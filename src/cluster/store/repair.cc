@@ -191,8 +191,8 @@ std::vector<std::string> Replicator::take_over(size_t staying, bool with_removal
   }
   for (const auto& [run, settled] : is_settled) {
     if (settled || !problems.empty()) continue;
-    if (const Catalog seen = catalog(run); seen.witnesses > 0 || seen.has_mirror_witness)
-      store_.note_mirroring(run);
+    if (const Catalog seen = catalog(run); seen.witnesses > 0 || seen.votes >= kEnoughVotes)
+      store_.vouch_for(run);
   }
   return problems;
 }

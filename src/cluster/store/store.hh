@@ -53,6 +53,9 @@ struct StoreContents {
   std::map<ObjectKey, std::string> damaged;  // Those that are there but cannot be served, and why.
 };
 
+// To show that a run whose only host has lost its disk was not saved.
+inline constexpr unsigned kEnoughVotes = 2;
+
 // One host's write-once objects; README.md gives the format. Every call is thread-safe. It must outlive
 // its readers and writers.
 class Store {
@@ -87,7 +90,11 @@ class Store {
   bool was_enrolled(const std::string& run);
   // The same for a disk that mirrors a run from outside.
   void note_mirroring(const std::string& run);
-  bool has_mirrored(const std::string& run);
+  // And for one that would have the run's result, if there were any.
+  void vouch_for(const std::string& run);
+  // A disk that only mirrored the run has one vote, since its host may have died first. One that vouches has
+  // kEnoughVotes.
+  unsigned votes_on(const std::string& run);
   // Empty unless the disk is all but full, or refuses a new file.
   std::string why_unwritable();
   // Putting the same bytes again does no harm.

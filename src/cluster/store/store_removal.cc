@@ -151,7 +151,7 @@ void Store::purge(const std::string& run) {
   disk_->sync_folder("");
   try {
     for (const char* const folder :
-         {kAttendedFolder, kMirroredFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
+         {kAttendedFolder, kMirroredFolder, kVouchedFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
       disk_->remove(path_in(folder, run));
   } catch (const std::system_error& error) {
     // The removal has not failed, and to give it again as `rm last` would take another run.

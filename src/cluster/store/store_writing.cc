@@ -174,7 +174,12 @@ bool Store::was_enrolled(const std::string& run) { return has_own_note(kAttended
 
 void Store::note_mirroring(const std::string& run) { leave_note(kMirroredFolder, {run, "note"}); }
 
-bool Store::has_mirrored(const std::string& run) { return has_own_note(kMirroredFolder, run); }
+void Store::vouch_for(const std::string& run) { leave_note(kVouchedFolder, {run, "note"}); }
+
+unsigned Store::votes_on(const std::string& run) {
+  if (has_own_note(kVouchedFolder, run)) return kEnoughVotes;
+  return has_own_note(kMirroredFolder, run) ? 1 : 0;
+}
 
 std::string Store::why_unwritable() try {
   if (room() < kLargeOutput) return "the disk is full";

@@ -53,7 +53,7 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
   damaged = store.take_in_nested(run, will_read);
   StoreContents contents = store.contents(run, will_read);
   witness = attended || store.was_enrolled(std::string{run});
-  has_mirrored = store.has_mirrored(std::string{run});
+  votes = store.votes_on(std::string{run});
   has_unsealed = !run.empty() && store.has_unfinished(std::string{run});
   objects = std::move(contents.objects);
   for (const auto& [key, why] : contents.damaged) damaged.push_back(key);
@@ -117,8 +117,8 @@ Inventory Transfer::list(std::string_view run, Kind request) {
       case Kind::kAttended:
         inventory.attended = true;
         break;
-      case Kind::kMirrorWitness:
-        inventory.has_mirrored = true;
+      case Kind::kVote:
+        ++inventory.votes;
         break;
       case Kind::kUnsealed:
         inventory.has_unsealed = true;
@@ -139,7 +139,7 @@ void Transfer::send_inventory(const Inventory& inventory) {
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
   if (inventory.attended) send({.kind = Kind::kAttended});
-  if (inventory.has_mirrored) send({.kind = Kind::kMirrorWitness});
+  for (unsigned vote = 0; vote < inventory.votes; ++vote) send({.kind = Kind::kVote});
   if (inventory.has_unsealed) send({.kind = Kind::kUnsealed});
   if (inventory.witness) send({.kind = Kind::kWitness});
 }

@@ -30,7 +30,7 @@ struct StoreMessage {
     kYieldToAttendee,  // As kYield, from a host that has attended the run.
     kBusy,          // Before an Inventory's items: the host will first read a file of a backup, of that size.
     kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
-    kMirrorWitness,
+    kVote,
     kUnsealed,
   };
 
@@ -54,7 +54,7 @@ struct Inventory {
   bool caught_up = false;            // See Attendance.
   bool attended = false;             // The one run that was asked about.
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
-  bool has_mirrored = false;         // This very disk has mirrored that run from outside.
+  unsigned votes = 0;                // See Store::votes_on.
   bool has_unsealed = false;         // Some stream of that run, as on a disk that has turned read-only.
 
   // With no run: of all runs.
