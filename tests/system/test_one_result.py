@@ -65,7 +65,7 @@ def test_hosts_that_start_empty_once_change_no_result(skein, local_cluster):
     for path in (cluster.folder / "h3/store/runs" / run).iterdir():
         if path.name not in ("scenario", "part-3"):
             path.unlink()
-    cluster.up()
+    cluster.up(INCOMPLETE)
     refusal = skein("fetch", run, "--out", "nothing", *cluster.options, expect=INCOMPLETE)
     assert "h0, h1, h2" in refusal.stderr
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from support.estate import Estate, Place
-from support.program import INCOMPLETE, PROGRAM
+from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
 from support.scenario import scenario
 
 STAYING = {"a": Place("m0")}
@@ -59,6 +59,26 @@ def test_the_halves_of_a_copied_folder_are_two_clusters(skein, local_cluster, is
     hidden.rename(second)
     assert run not in skein("runs", "--cluster", second).stdout
     skein("cluster", "down", second)
+
+
+def test_a_host_must_leave_one_cluster_before_it_joins_another(skein, local_cluster):
+    cluster = local_cluster(3)
+    head, *hosts = cluster.file.read_text().split("[[hosts]]")
+    second = cluster.file.with_name("second.toml")
+
+    def split_at(host):
+        cluster.file.write_text("[[hosts]]".join([head, *hosts[:host]]))
+        second.write_text("[[hosts]]".join([head, *hosts[host:]]))
+
+    split_at(1)
+    cluster.up()
+    skein("cluster", "up", second)
+    pids = {cluster.pid(name) for name in cluster.names}
+    split_at(2)
+    assert "second.toml" in skein("cluster", "up", cluster.file, expect=BAD_INPUT).stderr
+    assert pids <= set(skein.processes())
+    skein("cluster", "up", second)
+    cluster.up()
 
 
 def test_a_piece_of_a_saved_run_does_not_pass_for_its_result(skein):

@@ -49,7 +49,7 @@ def test_disks_from_mid_run_and_empty_ones_give_no_other_result(skein, local_clu
     for name in cluster.names:
         (cluster.folder / name).rename(skein.folder / "new" / name)
     shutil.copytree(skein.folder / "old", cluster.folder, dirs_exist_ok=True)
-    cluster.up()
+    cluster.up(INCOMPLETE)
     fetch(skein, cluster, run, expect=INCOMPLETE)
     draft, _ = fetch(skein, cluster, run, "--revision", "latest", expect=INCOMPLETE)
     assert (draft / "summary.json").exists() and not list(cluster.folder.rglob("revision-*"))
@@ -70,7 +70,7 @@ def test_a_backup_from_between_the_end_and_the_save_gives_no_other_result(skein,
     for name in cluster.names:
         shutil.rmtree(cluster.folder / name)
     shutil.copytree(backup, cluster.folder / "h0/store/runs")
-    cluster.up()
+    cluster.up(INCOMPLETE)
     fetch(skein, cluster, run, expect=INCOMPLETE)
 
 

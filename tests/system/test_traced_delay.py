@@ -36,5 +36,15 @@ def test_a_link_has_its_own_delay_until_a_trace_gives_one(skein, rows, ends):
     )
     due = [row["due_ns"] for row in traced.packets]
     assert due[:70] == [row["due_ns"] for row in plain.packets[:70]]
+    assert traced.table("links")[0] == plain.table("links")[0]
     assert due == sorted(due) and due[100] // MS == 600
     assert not any("slower than a trace" in warning for warning in traced.summary["warnings"])
+
+
+def test_a_ground_link_has_its_own_delay_until_a_trace_gives_one(skein):
+    (skein.folder / "trace.csv").write_text("time_s,delay_ms\n0.4,100\n")
+    plain, traced = (
+        send(skein, world({"links": [{"name": "lte", "ground": True, **keys}]}), [(MS, "a", "v")]).packets[0]
+        for keys in ({}, {"trace": "trace.csv"})
+    )
+    assert traced["due_ns"] == pytest.approx(plain["due_ns"], abs=MS / 5)

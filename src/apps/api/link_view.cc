@@ -1,6 +1,7 @@
 #include "apps/api/link_view.hh"
 
 #include "model/topology/epoch.hh"
+#include "model/topology/link_rates.hh"
 #include "model/topology/rate_within_cell.hh"
 #include "model/topology/sight_line.hh"
 
@@ -18,7 +19,8 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
           .is_up = true,
           .elevation_deg = link.elevation_deg,
           .azimuth_deg = azimuth_deg_of(network, epoch, index_of(endpoint)),
-          .delay = link.propagation + link.added_delay + settings.settings.access_delay,
+          .delay = link.propagation + link.added_delay + settings.settings.access_delay +
+                   delay_before_trace(network, epoch, index_of(endpoint)),
           .up_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kUp),
           .down_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kDown),
           .outage_end = std::max(epoch.slot->outage_end(index_of(endpoint)), tail_end),

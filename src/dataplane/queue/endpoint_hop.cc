@@ -91,7 +91,9 @@ Nanos fixed_delay(const Network& network, const Epoch& epoch, uint32_t endpoint)
 
 LinkSample sample_link(const Network& network, const Epoch& epoch, uint32_t endpoint) {
   const EndpointLink& link = epoch.endpoints[endpoint];
-  const Nanos delay = link.propagation == Nanos{0} ? Nanos{0} : fixed_delay(network, epoch, endpoint);
+  const Nanos delay = link.propagation == Nanos{0} ? Nanos{0}
+                                                   : fixed_delay(network, epoch, endpoint) +
+                                                         delay_before_trace(network, epoch, endpoint);
   LinkSample sample{epoch.id,
                     static_cast<EndpointId>(endpoint),
                     link.satellite,

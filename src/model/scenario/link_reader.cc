@@ -103,9 +103,13 @@ Endpoint LinkReader::read_link(Section& link) {
   }
   link.forbid(keys_only_of_dish(), "only a dish has this; a ground link has rate, delay and jitter");
   read_place_and_link(reading_, section_, link, read_both_ways(link), start_, endpoint);
+  constexpr std::chrono::milliseconds kUsualDelay{2};
   if (endpoint.up_trace.delay_ns.empty()) {
-    endpoint.ground_delay = link.time("delay", kDelays, "2 ms");
+    endpoint.ground_delay = link.time("delay", kDelays, fmt::format("{} ms", kUsualDelay.count()));
     return endpoint;
+  }
+  for (LinkTrace* const trace : {&endpoint.up_trace, &endpoint.down_trace}) {
+    if (trace->own_delay) trace->own_delay->fixed = kUsualDelay;
   }
   constexpr std::string_view kTraced = "the trace gives the delay; remove this";
   link.forbid({"jitter"}, kTraced);

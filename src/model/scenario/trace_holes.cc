@@ -89,12 +89,17 @@ std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated) const {
   for (Entry row : rows_) {
     some_lack |= row.lacks_ping && row.kind == Row::kWorking;
     row.sets_pace = !row.lacks_ping && row.kind != Row::kEmpty;
-    // Other rows only tell when the link goes down or comes back, and when the log ends.
-    const bool is_turn = row.lacks_ping && !pings.rows_.empty() && row.kind != pings.rows_.back().kind;
+    // Other rows only tell when the link goes down or comes back, and when the log starts and ends.
+    const bool is_turn = row.lacks_ping && (pings.rows_.empty() || row.kind != pings.rows_.back().kind);
     if (row.sets_pace || is_turn || row.line == rows_.back().line) pings.add(row);
   }
   if (!some_lack) return {};
-  return pings.holes(is_dated, pings.hidden_pace());
+  std::vector<Hole> found = pings.holes(is_dated, pings.hidden_pace());
+  // No answer came before such a one.
+  if (const Entry& first = pings.rows_.front();
+      !found.empty() && first.lacks_ping && found.front().line == first.line)
+    found.front().start = first.time;
+  return found;
 }
 
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes) {

@@ -179,6 +179,12 @@ Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
   return drawn_within(network.terminal_settings(terminal).delay_spread, network, epoch, terminal);
 }
 
+Nanos delay_before_trace(const Network& network, const Epoch& epoch, uint32_t terminal) {
+  const LinkTrace* const trace = network.trace(terminal, Direction::kUp);
+  if (trace == nullptr || !trace->keeps_own_delay(epoch.start)) return Nanos{0};
+  return own_delay_of(network, index_of(epoch.id), terminal, *trace);
+}
+
 Nanos own_delay_of(const Network& network, uint64_t epoch, uint32_t terminal, const LinkTrace& trace) {
   const LinkTrace::OwnDelay own = trace.own_delay.value();
   return own.fixed + drawn_within(own.spread, network, epoch, terminal);

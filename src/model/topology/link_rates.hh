@@ -51,7 +51,9 @@ struct EventLoss {
 EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal, RunTime time);
 // The part of its `added_delay` that is the slot's draw, and no event's.
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal);
-// Without its jitter.
+// What a link that awaits its trace's first delay has besides its settings, or else 0.
+Nanos delay_before_trace(const Network& network, const Epoch& epoch, uint32_t terminal);
+// The same for such a link, in either direction. Neither has its jitter.
 Nanos own_delay_of(const Network& network, uint64_t epoch, uint32_t terminal, const LinkTrace& trace);
 // The rates that an endpoint's link follows in place of its usual one, from when they were measured: none if
 // it has no trace of them, or an event sets the rate.

@@ -26,8 +26,10 @@ HostCensus::HostCensus(const HostDirectory& directory)
       setups_(
           in_parallel(directory.size(), [&](size_t host) { return setup_if_it_answers(directory, host); })) {
   KnownHosts all = known_;
-  for (const std::optional<Setup>& setup : setups_) {
-    for (const HostSpec& spec : setup ? setup->hosts : std::vector<HostSpec>{}) all.at(spec);
+  for (size_t host = 0; host < setups_.size(); ++host) {
+    const std::optional<Setup>& setup = setups_[host];
+    if (!setup || is_joining(host)) continue;
+    for (const HostSpec& spec : setup->hosts) all.at(spec);
   }
   for (const HostSpec& present : cluster_.hosts)
     std::erase_if(all.hosts, [&](const KnownHost& each) { return each.spec.is_at(present); });

@@ -134,7 +134,19 @@ void refuse_taken_port(const HostSpec& host, const HostCensus& census) {
 void stop_host_if_joining(const HostDirectory& directory, size_t position, const HostCensus& census,
                           const RemoteShell& shell) {
   const std::optional<Setup>& theirs = census.setup(position);
-  if (theirs && census.is_joining(position)) stop_if_outdated(directory, position, *theirs, census, shell);
+  if (!theirs || !census.is_joining(position)) return;
+  const std::vector<HostSpec>& hosts = directory.cluster().hosts;
+  for (const HostSpec& peer : theirs->hosts) {
+    const auto is_ours = [&](const FormerHost& former) {
+      return former.spec.name == peer.name && !former.has_moved_on;
+    };
+    if (std::ranges::count(hosts, peer.name, &HostSpec::name) > 0 ||
+        std::ranges::any_of(census.former(), is_ours))
+      continue;
+    throw InputError(fmt::format("{} is still in a cluster with {}. First bring {} down, or up without {}",
+                                 hosts[position].name, peer.name, theirs->file, hosts[position].name));
+  }
+  stop_if_outdated(directory, position, *theirs, census, shell);
 }
 
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,

@@ -42,8 +42,8 @@ class LocalCluster:
         yield
         os.kill(self.pid(name), signal.SIGCONT)
 
-    def up(self):
-        self.skein("cluster", "up", self.file)
+    def up(self, expect=0):
+        self.skein("cluster", "up", self.file, expect=expect)
 
     def down(self, expect=0):
         self.skein("cluster", "down", self.file, expect=expect)

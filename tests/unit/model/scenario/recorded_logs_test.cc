@@ -64,6 +64,15 @@ TEST(RecordedTrace, RowsWithNoRateDoNotSetThePaceOfPings) {
   EXPECT_EQ(loss.at(RunTime{26s}).end, RunTime{30s});
 }
 
+TEST(RecordedTrace, TheFirstPingsMayGoUnansweredBesideARate) {
+  std::string text = "time_s,rtt_ms,down_mbps\n";
+  for (int row = 0; row < 60; ++row) text += fmt::format("{},{},50\n", row, row < 4 ? "" : "40");
+  const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'", text).down_trace.loss;
+  ASSERT_FALSE(loss.empty());
+  EXPECT_EQ(loss.at(RunTime{}).value, 1);
+  EXPECT_EQ(loss.at(RunTime{}).end, RunTime{4s});
+}
+
 TEST(RecordedTrace, NoHoleLiesBetweenAPingAndTheNext) {
   std::string text = "timestamp,icmp_seq,rtt_ms\n";
   for (int ping = 0; ping < 60; ++ping) {
