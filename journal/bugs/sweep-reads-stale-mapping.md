@@ -18,6 +18,6 @@ Only the last was built. It covers the 10,000 shallowest entries and 256 MiB, li
 
 **What failed.** At first a host's store in the scenario's folder was copied too. The overlay then held its files, and removing one freed no room until the run ended. `test_a_sweep_waits_for_hosts_that_worked_and_now_start_nothing` caught that, and stores are now passed over.
 
-**What it left.** Files past those bounds behaved as before. In a temporary folder, and [under `--ignore`](sweep-run-misses-outside-writes.md), only files with several names are copied, since a copy of the rest would cut a run off from a file that another program is writing. [A later fix](sweep-maps-stale-temporary-file.md) covers those.
+**What is left.** Files past those bounds behave as before. In a temporary folder, and [under `--ignore`](sweep-run-misses-outside-writes.md), only files with several names are copied, since a copy of the rest would cut a run off from a file that another program is writing. So a mapping of an old file there can still be stale.
 
 **Tests.** `test_a_change_shows_through_an_earlier_mapping` and `test_a_change_shows_through_a_hard_link` in `tests/system/test_sweep_scratch_as_files.py`.

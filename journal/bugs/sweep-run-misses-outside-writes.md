@@ -8,6 +8,6 @@
 
 **Fix.** Hosts are told which files the sweep does not watch, and treat those as they do a temporary folder's: only one with several hard links is copied. An outside write to a watched file already keeps the run from counting.
 
-**Cost.** A run's plan has the patterns, so the protocol changed. A [read-only mapping could be stale](sweep-maps-stale-temporary-file.md) for an ignored file, as in 0.5.0, until a later fix.
+**Cost.** A run's plan has the patterns, so the protocol changed. A [read-only mapping can be stale](sweep-maps-stale-temporary-file.md) for an ignored file, as in 0.5.0. Listing it in `inputs` avoids that.
 
 **Tests.** The last two in `tests/system/test_sweep_scratch_as_files.py`.

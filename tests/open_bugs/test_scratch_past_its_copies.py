@@ -5,7 +5,18 @@ from pathlib import Path
 
 import pytest
 from marks import open_bug
-from test_sweep_scratch import large_file, sweep
+from test_sweep_scratch import give, large_file, sweep
+from test_sweep_scratch_as_files import MAP_THEN_WRITE
+
+
+@open_bug("sweep-maps-stale-temporary-file")
+def test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping(skein):
+    script = give(skein, "map.py", MAP_THEN_WRITE)
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder:
+        Path(folder, "deep").mkdir()
+        Path(folder, "deep/state").write_text("old")
+        [apps] = sweep(skein, f"cd {folder}; /usr/bin/python3 -S {script}", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n"
 
 
 @open_bug("sweep-cannot-change-huge-temporary-file")

@@ -39,46 +39,6 @@ def test_a_change_shows_through_an_earlier_mapping(any_user):
     assert kept(apps) == {"deep/state": "new"}
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("afterwards", [":", "mv deep/state moved", "rm -r deep; mkdir deep"])
-def test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping(any_user, temporary, afterwards):
-    state = give(any_user, temporary / "deep/state", "old")
-    script = give(any_user, "map.py", MAP_THEN_WRITE)
-    [apps] = sweep(any_user, f"cd {temporary}; /usr/bin/python3 -S {script}; {afterwards}", seeds="1")
-    assert (apps / "app.out").read_text() == "new\n" and state.read_text() == "old"
-
-
-@pytest.mark.slow
-def test_only_the_first_run_that_changes_an_ignored_file_is_done_again(skein):
-    give(skein, "deep/state", "old")
-    give(skein, "map.py", MAP_THEN_WRITE)
-    runs = sweep(skein, "/usr/bin/python3 -S map.py", "--ignore", "deep", "--jobs", 1)
-    assert [(apps / "app.out").read_text() for apps in runs] == ["new\n"] * 2
-    attempts = (skein.folder / "study/sweep-attempts.csv").read_text().splitlines()[1:]
-    assert ["deep/state" in attempt for attempt in attempts] == [True, False, False]
-
-
-@pytest.mark.slow
-def test_a_change_to_a_huge_file_shows_through_its_other_name(skein):
-    large_file(skein.folder / "first", 300 << 20)
-    os.link(skein.folder / "first", skein.folder / "second")
-    [apps] = sweep(skein, "echo new >first; head -c 9 second", seeds="1")
-    assert (apps / "app.out").read_text() == "new\n"
-
-
-@pytest.mark.slow
-def test_an_old_file_may_have_any_name(skein, temporary):
-    give(skein, temporary / os.fsdecode(b"\xff\n"), "old")
-    [apps] = sweep(skein, f"echo new | tee {temporary}/*", seeds="1")
-    assert (apps / "app.out").read_text() == "new\n"
-
-
-def test_replacing_pythons_cache_costs_no_second_try(skein):
-    give(skein, "__pycache__/old.pyc", "old")
-    sweep(skein, "echo >new; mv new __pycache__/old.pyc", seeds="1")
-    assert len((skein.folder / "study/sweep-attempts.csv").read_text().splitlines()[1:]) == 1
-
-
 def test_a_change_shows_through_a_hard_link(any_user, temporary):
     own = give(any_user, "deep/first", "old\n")
     os.link(own, any_user.folder / "second")
@@ -174,19 +134,6 @@ def test_a_run_sees_what_another_program_appends_to_an_ignored_file(skein):
     running.wait()
     [printed] = skein.folder.glob("study/runs/*/apps/app.out")
     assert printed.read_text() == "old\nnew\n"
-
-
-def test_removing_what_another_program_makes_during_the_run_costs_no_second_try(skein, temporary):
-    command = f"touch $SKEIN_OUT/here; while [ -e $SKEIN_OUT/here ]; do sleep 0.05; done; rm {temporary}/mail"
-    app = {"name": "app", "on": "london", "start": "0.1 s", "command": command}
-    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
-    running = skein.start("sweep", file, "--out", "study")
-    [here] = wait_until(
-        lambda: list(skein.folder.glob("data/skein/store/unsaved/*/apps/app/here")), "the run"
-    )
-    (temporary / "mail").write_text("new")
-    here.unlink()
-    assert "try again" not in running.wait(FINISHED).stderr
 
 
 def test_a_change_to_an_input_shows_through_a_mapping_whatever_is_ignored(skein):

@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
                                    has_siblings, expects_multipath, endpoint, devices, has_nat)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unwatched, patterns, inputs, to_copy)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unwatched, patterns, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers, is_lent, unwatched)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)

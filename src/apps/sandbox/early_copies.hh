@@ -11,31 +11,28 @@ namespace skein {
 // An overlay copies a file when it is first opened for writing. Its other names, and mappings made until
 // then, stay with the original and miss the change. So this has files copied before any program runs.
 // A copy misses what programs outside the run write, so a file that is open to those is copied only if it has
-// several names. Those in Unwatched::to_copy are copied in any case, and past the usual bounds.
+// several names.
 class EarlyCopies {
  public:
   enum class Of : uint8_t { kWatchedOrLinkedFiles, kLinkedFiles };
 
   EarlyCopies(const ScratchSpec& spec, Of which, uintmax_t room);
 
-  // `place` has just had an overlay mounted on it. Each call spends from the same bounds. Throws
-  // std::runtime_error if there is no room for a file that must be copied.
+  // `place` has just had an overlay mounted on it. Each call spends from the same bounds.
   void make(const FileDescriptor& original, const std::filesystem::path& place);
 
  private:
   struct File {
     uintmax_t bytes = 0;
     std::vector<std::filesystem::path> names;
-    bool is_needed = false;
   };
 
   bool may_change_outside(const std::filesystem::path& file) const;
-  bool is_needed(const std::filesystem::path& file) const;
   std::vector<File> writable_files(const FileDescriptor& original, const std::filesystem::path& place);
 
   const ScratchSpec& spec_;
   Of which_;
-  uintmax_t room_for_needed_, room_for_others_;
+  uintmax_t bytes_left_;
   size_t looks_left_;
 };
 

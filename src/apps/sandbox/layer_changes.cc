@@ -1,6 +1,5 @@
 #include "apps/sandbox/layer_changes.hh"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -13,9 +12,6 @@
 #include <optional>
 #include <set>
 
-#include "apps/sandbox/capabilities.hh"
-#include "apps/sandbox/mount_calls.hh"
-#include "apps/sandbox/scratch_survey.hh"
 #include "base/long_path.hh"
 #include "base/temporary_folder.hh"
 
@@ -46,49 +42,54 @@ std::optional<uint64_t> digest_of(const fs::path& file) {
   return bytes.eof() ? std::optional{digest} : std::nullopt;
 }
 
-// An overlay that root has mounted keeps its attributes as trusted ones, and only that can rename a folder.
+// Only an overlay that root has mounted can rename a folder, and it keeps its attributes as trusted ones.
 std::string overlay_attribute(const fs::path& folder, const std::string& name) {
   std::string value(PATH_MAX, '\0');
-  const ssize_t size = lgetxattr(folder.c_str(), name.c_str(), value.data(), value.size());
+  const ssize_t size =
+      lgetxattr(folder.c_str(), ("trusted.overlay." + name).c_str(), value.data(), value.size());
   value.resize(static_cast<size_t>(std::max<ssize_t>(size, 0)));
   return value;
 }
 
-constexpr const char* kRedirect = "trusted.overlay.redirect";
-
-bool is_opaque(const fs::path& folder) {
-  return overlay_attribute(folder, "trusted.overlay.opaque") == "y" ||
-         overlay_attribute(folder, "user.overlay.opaque") == "y";
-}
-
-// Of an entry of a layer.
-bool shows_its_original(const fs::path& entry) {
-  if (std::error_code gone; !fs::is_directory(fs::symlink_status(entry, gone))) return false;
-  unprotect_folder(entry);
-  return !is_opaque(entry) && overlay_attribute(entry, kRedirect).empty();
-}
-
-// No later try could have a copy of a file that another program makes during each. In doubt, false.
-bool is_newer_than(const Layer& layer, const FileDescriptor& file) {
-  struct statx own {};
-  struct stat notes {};
-  return statx(file.get(), "", AT_EMPTY_PATH, STATX_BTIME, &own) == 0 && (own.stx_mask & STATX_BTIME) != 0 &&
-         stat(notes_of(layer).c_str(), &notes) == 0 &&
-         std::tuple{own.stx_btime.tv_sec, long{own.stx_btime.tv_nsec}} >
-             std::tuple{notes.st_mtim.tv_sec, notes.st_mtim.tv_nsec};
-}
-
-// What note_copies() wrote.
-class NotedCopies {
+class ChangeMover {
  public:
-  explicit NotedCopies(const Layer& layer) : layer_(layer) {
+  ChangeMover(const Layer& layer, const fs::path& to, const fs::path& runs)
+      : layer_(layer), to_(to), runs_(runs) {
     std::ifstream notes{notes_of(layer)};
     Copy copy;
     for (std::string name; std::getline((notes >> copy.outline >> copy.digest).ignore(), name, '\0');)
       copies_[name] = copy;
   }
 
-  bool has(const fs::path& name) const { return copies_.contains(name); }
+  std::error_code move_all() {
+    move_folder({}, layer_.place);
+    return first_error_;
+  }
+
+ private:
+  struct Copy {
+    std::string outline;
+    uint64_t digest = 0;
+  };
+
+  // `below` is the original that would show through it but for its attributes, or empty.
+  void move_folder(const fs::path& name, fs::path below) {
+    const fs::path folder = layer_.written / name;
+    unprotect_folder(folder);
+    if (const fs::path old = overlay_attribute(folder, "redirect"); !old.empty())
+      below = (old.is_absolute() ? layer_.place : below.parent_path()) / old.relative_path();
+    if (overlay_attribute(folder, "opaque") == "y") below.clear();
+    const std::set<fs::path> own = names_in(folder);
+    for (const fs::path& entry : own) {
+      const fs::file_status kind = kind_of(folder / entry);
+      if (fs::is_directory(kind)) move_folder(name / entry, below.empty() ? below : below / entry);
+      if (is_kept(kind) && !is_unchanged(name / entry)) move_file(name / entry);
+    }
+    if (name.empty() || below.empty() || below == layer_.place / name) return;
+    for (const fs::path& entry : names_in(below)) {
+      if (!own.contains(entry)) copy_tree(below / entry, name / entry);
+    }
+  }
 
   // A layer also has the files that were copied in case of a change, or were only opened for one.
   bool is_unchanged(const fs::path& name) const {
@@ -98,46 +99,6 @@ class NotedCopies {
     if (outline_of(file) != (is_noted ? copy->second.outline : outline_of(original))) return false;
     const std::optional<uint64_t> digest = digest_of(file);
     return digest && digest == (is_noted ? copy->second.digest : digest_of(original));
-  }
-
- private:
-  struct Copy {
-    std::string outline;
-    uint64_t digest = 0;
-  };
-
-  const Layer& layer_;
-  std::map<fs::path, Copy> copies_;
-};
-
-class ChangeMover {
- public:
-  ChangeMover(const Layer& layer, const fs::path& to, const fs::path& runs)
-      : layer_(layer), to_(to), runs_(runs), copies_(layer) {}
-
-  std::error_code move_all() {
-    move_folder({}, layer_.place);
-    return first_error_;
-  }
-
- private:
-  // `below` is the original that would show through it but for its attributes, or empty.
-  void move_folder(const fs::path& name, fs::path below) {
-    const fs::path folder = layer_.written / name;
-    unprotect_folder(folder);
-    if (const fs::path old = overlay_attribute(folder, kRedirect); !old.empty())
-      below = (old.is_absolute() ? layer_.place : below.parent_path()) / old.relative_path();
-    if (is_opaque(folder)) below.clear();
-    const std::set<fs::path> own = names_in(folder);
-    for (const fs::path& entry : own) {
-      const fs::file_status kind = kind_of(folder / entry);
-      if (fs::is_directory(kind)) move_folder(name / entry, below.empty() ? below : below / entry);
-      if (is_kept(kind) && !copies_.is_unchanged(name / entry)) move_file(name / entry);
-    }
-    if (name.empty() || below.empty() || below == layer_.place / name) return;
-    for (const fs::path& entry : names_in(below)) {
-      if (!own.contains(entry)) copy_tree(below / entry, name / entry);
-    }
   }
 
   void move_file(const fs::path& name) {
@@ -188,7 +149,7 @@ class ChangeMover {
 
   const Layer& layer_;
   const fs::path &to_, &runs_;
-  const NotedCopies copies_;
+  std::map<fs::path, Copy> copies_;
   std::error_code first_error_;
 };
 
@@ -206,34 +167,6 @@ void note_copies(const Layer& layer) {
             << file->path().lexically_relative(layer.written).native() << '\0';
     }
   }
-}
-
-std::set<std::string> changed_without_copies(const Layer& layer, const fs::path& runs) {
-  const NotedCopies copies{layer};
-  std::error_code gone;
-  if (!fs::exists(layer.place, gone)) return {};
-  const FileDescriptor place = hold_place(layer.place);
-  const bool may_copy_any = can_administer_namespaces();
-  std::set<std::string> files;
-  // With whether the run has removed or replaced the folder that it was in.
-  for (std::vector<std::pair<fs::path, bool>> names = {{".", false}}; !names.empty();) {
-    const auto [name, is_hidden] = names.back();
-    names.pop_back();
-    const fs::path own = layer.written / name;
-    const FileDescriptor original = hold_on_same_mount(place, name);
-    struct stat status {};
-    if (!original || fstat(original.get(), &status) < 0 || layer.place / name == runs) continue;
-    if (S_ISDIR(status.st_mode)) {
-      const bool is_shown = !is_hidden && shows_its_original(own);
-      for (const fs::path& entry : paths_in(is_shown ? own : path_of_held(original), gone))
-        names.emplace_back((name / entry.filename()).lexically_normal(), !is_shown);
-    } else if (S_ISREG(status.st_mode) && !copies.has(name) && (may_copy_any || !is_foreign(status)) &&
-               access(path_of_held(original).c_str(), R_OK | W_OK) == 0 && !is_newer_than(layer, original) &&
-               (is_hidden || !copies.is_unchanged(name))) {
-      files.insert(layer.place / name);
-    }
-  }
-  return files;
 }
 
 std::error_code move_changes(const Layer& layer, const fs::path& to, const fs::path& runs) {

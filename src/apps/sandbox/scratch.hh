@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 #include <system_error>
 
 #include "apps/sandbox/spec.hh"
@@ -28,7 +27,6 @@ class Scratch {
   // Moves the files that were made or changed in the working folder to scratch@HOST in the output folder, and
   // those in the temporary folders to scratch@HOST+tmp, under their whole paths. Each is made only if there
   // are any. Call it once the applications have gone. Returns the first error, having moved all that it can.
-  // If the run must be done again, scratch@HOST+uncopied says so: see files_to_copy_after().
   std::error_code keep(const FileDescriptor& layers, HostId host) const;
 
  private:
@@ -36,10 +34,6 @@ class Scratch {
   std::filesystem::path working_folder_;
   ScratchSpec spec_;
 };
-
-// What the run with this result should have had in Unwatched::to_copy. Unless that is nothing, it may have
-// read stale bytes.
-std::set<std::string> files_to_copy_after(const std::filesystem::path& result);
 
 // A sandbox's, for an outsider to share.
 struct LentScratch {

@@ -38,6 +38,10 @@ fs::path real_path_avoiding(const fs::path& path, const std::set<fs::path>& avoi
   return real;
 }
 
+bool is_foreign(const struct stat& status) {
+  return status.st_uid != geteuid() || status.st_gid != getegid();
+}
+
 // All of it is looked at, whatever its size: after a refused write, a script reads the old file.
 void list_foreign_in_working(const fs::path& top, std::set<std::string>& foreign) {
   std::vector<fs::path> entries = {top};
@@ -79,10 +83,6 @@ void list_foreign_in_temporary(const fs::path& top, std::set<std::string>& forei
 }
 
 }  // namespace
-
-bool is_foreign(const struct stat& status) {
-  return status.st_uid != geteuid() || status.st_gid != getegid();
-}
 
 bool is_output_of_skein(const std::vector<fs::path>& entries) {
   return std::ranges::any_of(

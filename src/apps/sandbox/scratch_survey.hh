@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <filesystem>
 
 #include "apps/sandbox/spec.hh"
@@ -13,8 +11,6 @@ namespace skein {
 // A bounded search of a folder stops after this many entries.
 inline constexpr size_t kMostLooks = 10'000;
 
-// Whether a user namespace would not know its owner or group.
-bool is_foreign(const struct stat& status);
 // Whether a folder with these entries is a result or a sweep, which grows with every run.
 bool is_output_of_skein(const std::vector<std::filesystem::path>& entries);
 

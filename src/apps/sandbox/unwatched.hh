@@ -10,9 +10,6 @@ namespace skein {
 struct Unwatched {
   std::vector<std::string> patterns;
   std::vector<std::string> inputs;  // Patterns do not reach into these.
-  // Old files that some run has changed, here or in a temporary folder, so that each run must first copy
-  // them. These are whole paths, and sorted.
-  std::vector<std::string> to_copy;
 
   bool contains(const std::string& path) const;
 };

@@ -158,10 +158,8 @@ std::vector<Allocation> allocations_on(const Cluster& cluster, const SweepPlan& 
 
 }  // namespace
 
-void Allocation::run(const std::string& id, const ScenarioBundle& bundle,
-                     std::vector<std::string> to_copy) const {
+void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const {
   RunOptions fresh = options;
-  fresh.own_scratch.value().to_copy = std::move(to_copy);
   fresh.asked = std::chrono::steady_clock::now();
   if (group) {
     const HostDirectory directory(*group);

@@ -73,17 +73,12 @@ std::string why_left_out(const ChangedFiles& changed) {
       quoted_files(changed), advice_to_ignore(changed));
 }
 
-std::string why_copies_are_needed(const ChangedFiles& changed) {
-  return fmt::format("it changed the old {}, of which it had no copy of its own; later tries start with one",
-                     quoted_files(changed));
-}
-
 Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored) {
   std::set<std::string> inputs;
   for (const PlannedRun& run : plan.runs()) {
     if (run.apps != nullptr) inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
   }
-  Unwatched unwatched{.inputs = {inputs.begin(), inputs.end()}};
+  Unwatched unwatched{{kAlwaysIgnored.begin(), kAlwaysIgnored.end()}, {inputs.begin(), inputs.end()}};
   for (const std::string& pattern : ignored) {
     const bool is_path = pattern.find('/') < pattern.size() - 1;
     unwatched.patterns.push_back((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));
@@ -95,10 +90,9 @@ InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
                        const std::vector<std::string>& ignored)
     : folder_(folder), request_{.folder = plan.working_folder(), .out = folder.path()} {
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
-  Unwatched unwatched = unwatched_in(plan, ignored);
-  unwatched.patterns.insert(unwatched.patterns.begin(), kAlwaysIgnored.begin(), kAlwaysIgnored.end());
-  request_.ignored = {unwatched.patterns.begin(), unwatched.patterns.end()};
-  request_.inputs = {unwatched.inputs.begin(), unwatched.inputs.end()};
+  const auto [patterns, inputs] = unwatched_in(plan, ignored);
+  request_.ignored = {patterns.begin(), patterns.end()};
+  request_.inputs = {inputs.begin(), inputs.end()};
   // An edit to the scenario gives its runs other names, if it changes them.
   request_.own = SweepFolder::logs_of(folder.path());
   request_.own.insert({plan.file(), data_home()});

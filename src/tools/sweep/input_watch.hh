@@ -13,9 +13,6 @@ namespace skein {
 
 using ChangedFiles = std::set<std::string>;
 
-// Of what files_to_copy_after() gave.
-std::string why_copies_are_needed(const ChangedFiles& changed);
-
 // `ignored` is what --ignore gave.
 Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored);
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "apps/sandbox/scratch.hh"
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "cluster/capacity/amounts.hh"
@@ -273,7 +272,7 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   folder_.note_start(run.name, id);
   std::optional<HostHold> hold;
   if (allocation.group) hold.emplace(HostDirectory(*allocation.group), Hold{.run = id});
-  allocation.run(id, run.bundle(), files_to_copy());
+  allocation.run(id, run.bundle());
   started_as = id;
   // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
   allocation.state();
@@ -297,8 +296,7 @@ std::optional<RunFigures> Sweep::recover(const PlannedRun& run, const Allocation
     Client client = allocation.client();
     const StoredRun stored = client.settle(*id);
     if (!is_run_of(client, stored, run) || unfinished(stored) || !watch_.is_current(run)) return std::nullopt;
-    RunFigures figures = collect(run, client, stored, [] {});
-    return figures.has_result() ? std::optional{std::move(figures)} : std::nullopt;
+    return collect(run, client, stored, [] {});
   } catch (const InputError&) {  // It never started, or is in another store.
     return std::nullopt;
   } catch (const NotSaved&) {  // Its hosts are gone.
@@ -310,14 +308,7 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
                           const Release& release) const {
   if (std::optional<RunFigures> if_unfinished = unfinished(stored)) return std::move(*if_unfinished);
   const ChangedFiles changed = watch_.note_end(run);
-  const std::filesystem::path draft = folder_.new_draft(run.name);
-  client.fetch(stored, stored.usual(), draft, release);
-  if (const ChangedFiles uncopied = files_to_copy_after(draft); !uncopied.empty()) {
-    const std::lock_guard lock(mutex_);
-    to_copy_.insert(uncopied.begin(), uncopied.end());
-    return {.verdict = "failed",
-            .cells = {{"run", stored.run}, {"reasons", why_copies_are_needed(uncopied)}}};
-  }
+  client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
   if (folder_.is_finished(run.name)) {
     const bool is_degraded = has_lost_host(read_summary(folder_.result(run.name)));
     if (is_degraded || options_.until_counted > 0) folder_.set_aside(run.name, is_degraded);
@@ -327,11 +318,6 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
   return {.verdict = "failed",
           .cells = {{"run", stored.run}, {"reasons", why_left_out(changed)}},
           .had_other_files = true};
-}
-
-std::vector<std::string> Sweep::files_to_copy() const {
-  const std::lock_guard lock(mutex_);
-  return {to_copy_.begin(), to_copy_.end()};
 }
 
 RunFigures Sweep::figures_in(const PlannedRun& run) const {

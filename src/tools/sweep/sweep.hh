@@ -53,7 +53,6 @@ class Sweep {
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
-  std::vector<std::string> files_to_copy() const;
   RunFigures figures_in(const PlannedRun& run) const;
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
@@ -68,8 +67,7 @@ class Sweep {
   mutable MeasurePool measures_;
   mutable InputWatch watch_;
 
-  mutable std::mutex mutex_;  // Guards all below.
-  mutable ChangedFiles to_copy_;
+  std::mutex mutex_;  // Guards all below.
   std::optional<RunQueue> queue_;
   std::condition_variable run_ended_;
   std::vector<RunFigures> figures_;
