@@ -9,6 +9,10 @@
 **Fix.** Before it drops a packet, skein asks the kernels of the endpoint and its other devices whether the address is theirs. For attached machines it asks the bridge on which port the address last answered.
 The neighbours' table alone would not do: while skein drops the packets, the endpoint never asks again who has the address.
 
+**What failed.** At first the endpoint went on sending to the old device, if it had had traffic. Its entry is now emptied. And a machine that moved to another cable and only listened was never found. With several cables, a packet for an address that has answered on none is now left to the endpoint, and is `delivered` even if nobody answers.
+
 **Cost.** A packet that a device refuses costs one netlink request for each member of its LAN.
+
+**What is left.** skein looks for a successor only while the first owner refuses a packet. So one for an address that a device has taken from another that is up is `delivered`, even if the taker is down. So is one for an IPv6 address that the taker has only on `lo`.
 
 **Tests.** `test_an_address_may_be_taken_over_from_a_device_that_is_down` in `tests/system/test_devices.py`, and `test_an_attached_machine_may_take_over_the_address_of_one_that_is_down` in `test_attach.py`.

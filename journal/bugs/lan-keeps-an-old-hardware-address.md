@@ -6,8 +6,10 @@
 
 **Cause.** The endpoint's entry for its neighbour kept the old address. [An earlier test](new-hardware-address-on-lan-loses-packets.md) changed the address before any was learned.
 
-**Fix.** When a device or the bridge gets a new address, skein puts it in every entry that had the old one, in the endpoint and all its devices. For an attached tap it does so in the endpoint.
-We weighed `arp_notify` and `ndisc_notify`. But an interface is often taken down for the change, and has no IPv6 address to announce as it comes up.
+**Fix.** When a device or the bridge gets a new address, skein empties every entry that had the old one, in the endpoint and all its devices, so that they ask again. For an attached tap it does so in the endpoint.
+The bridge also has `arp_notify` and `ndisc_notify`, for attached machines. Those alone would not do: an interface is often taken down for the change, and has no IPv6 address to announce as it comes up.
+
+**What failed.** At first the entries were given the new address. A device that gave back a borrowed one then took its owner's packets with it.
 
 **What is left.** Frames that are sent in the moment before skein hears of the change go to the old address, [as for an endpoint](../admitted-edge.md). Attached machines learn of changes as on any Ethernet.
 

@@ -12,7 +12,8 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 
 **Fix.** None yet for `FIONBIO`, which Python and Node.js use. Redirecting to a file in `$SKEIN_OUT` avoids it.
 
-It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark.
+It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark, and a call that gives `O_NONBLOCK` alone shows none.
+At first the mark was missed after GNU make, which adds `O_APPEND`. A program that gives its output's flags to a socket, with `O_NONBLOCK`, now leaves that socket blocking. No stock program was seen to.
 
 Reporting every descriptor was built, and taken out again. It kept all of 5 MB that was written through a copy. But the filter cannot tell a pipe from a socket, so each `settimeout` of Python's then waited for init:
 

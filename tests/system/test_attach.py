@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from support.program import BAD_INPUT, DEGRADED
 from support.waiting import wait_until
-from test_devices import ASK, NEW_ADDRESS, PROBE, SERVE, finish, on, send, start, wait_for_new_address
+from test_devices import ASK, NEW_ADDRESS, PROBE, SERVE, finish, on, send, start, wait_until_forgotten
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
 
@@ -364,13 +364,32 @@ def test_an_attached_machine_may_take_over_the_address_of_one_that_is_down(skein
     lab.rows()
 
 
+def test_a_machine_that_only_listens_is_found_on_another_cable(skein, lab):
+    lab.attach("--tap", "never-up")
+    wait_for_port(skein, True)
+    lab.attach("--tap", "heir")
+    lab.machine(configure("heir", 100))
+    on(skein, "v", "ping", "-c", 1, "-W", 30, "10.16.0.100")
+    lab.rows()
+
+
+def test_a_container_learns_its_routers_new_hardware_address(skein, lab):
+    container = lab.container()
+    lab.attach("--netns", container.pid)
+    container(f"{ASK} 10.0.0.2; {ASK} fd00::2")
+    on(skein, "a", "ip", "link", "set", "lan", "address", NEW_ADDRESS)
+    routers = "ip neighbour show 10.16.0.1; ip neighbour show fd00::10:1"
+    wait_until(lambda: container(routers).count(NEW_ADDRESS) == 2, "the news")
+    lab.rows()
+
+
 def test_the_endpoint_learns_a_containers_new_hardware_address(skein, lab):
     container = lab.container()
     lab.attach("--netns", container.pid)
     pings = "ping -c 1 -W 30 10.16.0.100; ping -c 1 -W 30 fd00::10:64"
     on(skein, "v", "sh", "-ec", pings)
     container(f"ip link set skein0 address {NEW_ADDRESS}")
-    wait_for_new_address(skein, "a")
+    wait_until_forgotten(skein, "a", 100)
     on(skein, "v", "sh", "-ec", pings)
     lab.rows()
 

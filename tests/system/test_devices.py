@@ -349,9 +349,9 @@ def test_a_new_hardware_address_on_the_lan_loses_nothing(skein, where, interface
 NEW_ADDRESS = "02:11:22:33:44:55"
 
 
-def wait_for_new_address(skein, where):
-    """With no traffic, the kernel would keep the old one for good."""
-    wait_until(lambda: on(skein, where, "ip", "neighbour").count(NEW_ADDRESS) >= 2, f"the news at {where}")
+def wait_until_forgotten(skein, where, place):
+    """With no traffic, the kernel would keep that place's first hardware address for good."""
+    wait_until(lambda: f"02:00:0a:10:00:{place:02x}" not in on(skein, where, "ip", "neighbour"), "the news")
 
 
 @pytest.mark.parametrize("where, interface, other", [("tv", "eth0", "a"), ("a", "lan", "tv")])
@@ -362,15 +362,24 @@ def test_the_lan_learns_a_new_hardware_address_of_one_that_it_knows(skein, where
         on(skein, sender, "sh", "-ec", pings)
     on(skein, where, "ip", "link", "set", interface, "address", NEW_ADDRESS)
     for member in other, "phone":
-        wait_for_new_address(skein, member)
+        wait_until_forgotten(skein, member, 2 if where == "tv" else 1)
     on(skein, "v", "sh", "-ec", pings)
     assert on(skein, other, "ip", "-4", "neighbour").count(f"{NEW_ADDRESS} extern_learn") == 1
+    finish(skein, run)
+
+
+def test_a_borrowed_hardware_address_may_be_given_back(skein):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "v", "ping", "-c", 1, "-W", 30, "tv")
+    on(skein, "phone", "sh", "-ec", "for end in 02 03; do ip link set eth0 address 02:00:0a:10:00:$end; done")
+    on(skein, "v", "ping", "-c", 1, "-W", 30, "tv")
     finish(skein, run)
 
 
 @pytest.mark.parametrize("heir, interface", [("phone", "eth0"), ("a", "lan")])
 def test_an_address_may_be_taken_over_from_a_device_that_is_down(skein, heir, interface):
     run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "v", "sh", "-ec", "ping -4 -c 1 -W 30 tv; ping -6 -c 1 -W 30 tv")
     on(skein, "tv", "ip", "link", "set", "eth0", "down")
     for address, options in ("10.16.0.2", []), ("fd00::10:2", ["nodad"]):
         on(skein, heir, "ip", "address", "add", address, "dev", interface, *options)

@@ -60,6 +60,7 @@ signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
 for _ in range(20_000):
     stop_blocking(1)
 signal.setitimer(signal.ITIMER_REAL, 0)
+fcntl.fcntl(1, fcntl.F_SETFL, fcntl.fcntl(1, fcntl.F_GETFL) | os.O_APPEND)
 for copy in 3, os.dup(1):
     os.write(stop_blocking(copy), b"o" * {hasty.SIZE})
 """

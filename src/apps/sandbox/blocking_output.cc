@@ -30,7 +30,7 @@ constexpr int kOutputMark = O_NOATIME;
 
 // A filter that ignores a request not to block that bears the mark, and gives `action` to any other for
 // descriptor 1 or 2.
-std::array<sock_filter, 22> filter_requests(uint32_t action) {
+std::array<sock_filter, 23> filter_requests(uint32_t action) {
   constexpr uint32_t kIoctl32 = 54, kFcntl32 = 55, kLongFcntl32 = 221;  // The same on x86 and ARM.
   return {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
@@ -39,18 +39,19 @@ std::array<sock_filter, 22> filter_requests(uint32_t action) {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kIoctl32, 5, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFcntl32, 6, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 15),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 16),
       // A 64-bit one.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 12),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 13),
       // ioctl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 6, 10),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 7, 11),
       // fcntl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 9),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(2)),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, ~uint32_t{O_APPEND}),  // GNU make sets it on its output.
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, O_WRONLY | kOutputMark | O_NONBLOCK, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_NONBLOCK, 0, 4),

@@ -143,7 +143,7 @@ class CableEnd {
   void change_port(CableNote note) try {
     if (note.kind == CableNote::kAddress) {
       const HardwareAddress old = std::exchange(outer_address_, unpacked_address(note.count));
-      Netlink{}.readdress_neighbours(old, outer_address_);
+      Netlink{}.doubt_neighbours_at(old);
     }
     if (note.kind == CableNote::kMtu)
       Netlink{}.set_mtu(plug_->interface(), static_cast<uint32_t>(note.count));

@@ -166,9 +166,9 @@ class InterfaceKeeper {
   static void tell_lan(const Station& router, Kept& member, nlmsghdr* message) {
     const HardwareAddress old = std::exchange(member.on_lan, hardware_address_in(message));
     if (old == member.on_lan) return;
-    const auto readdress = [&] { Netlink{}.readdress_neighbours(old, member.on_lan); };
-    mend(router, readdress);
-    for (const Station& device : router.on_lan) mend(device, readdress);
+    const auto doubt = [&] { Netlink{}.doubt_neighbours_at(old); };
+    mend(router, doubt);
+    for (const Station& device : router.on_lan) mend(device, doubt);
   }
 
   // Some netlink events were lost, so every station is configured again.

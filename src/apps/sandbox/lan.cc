@@ -24,10 +24,12 @@ bool takes_ipv6() {
   return kernel_has_ipv6() && read_file("/proc/sys/net/ipv6/conf/default/disable_ipv6").starts_with('0');
 }
 
-void turn_off_if_present(std::string_view option) {
+void set_if_present(std::string_view option, std::string_view value) {
   const std::string file = fmt::format("/proc/sys/net/{}", option);
-  if (std::filesystem::exists(file)) write_file(file, "0");
+  if (std::filesystem::exists(file)) write_file(file, value);
 }
+
+void turn_off_if_present(std::string_view option) { set_if_present(option, "0"); }
 
 // br_netfilter, where it is loaded, takes a bridge's frames through the IP layer's filters. A NAT then joins
 // IPv6 fragments in the bridge, and forgets how large they were.
@@ -66,7 +68,10 @@ int open_lan(uint32_t endpoint) {
   netlink.bring_up(bridge);
   give_router_addresses(bridge, endpoint);
   write_file("/proc/sys/net/ipv4/ip_forward", "1");
+  // Only so does an attached machine hear of a new hardware address.
+  set_if_present(fmt::format("ipv4/conf/{}/arp_notify", kLanInterface), "1");
   if (!takes_ipv6()) return bridge;
+  set_if_present(fmt::format("ipv6/conf/{}/ndisc_notify", kLanInterface), "1");
   write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
   // A link that is added later would otherwise say that it has joined the group of all routers.
   write_file("/proc/sys/net/ipv6/conf/default/forwarding", "0");

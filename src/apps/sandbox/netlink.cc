@@ -241,7 +241,7 @@ void Netlink::forget_neighbour(int interface, const std::string& address) {
   check(result == -NLE_OBJ_NOTFOUND ? 0 : result, "forget the neighbour " + address);
 }
 
-void Netlink::readdress_neighbours(const HardwareAddress& old, const HardwareAddress& now) {
+void Netlink::doubt_neighbours_at(const HardwareAddress& old) {
   nl_cache* listed = nullptr;
   check(rtnl_neigh_alloc_cache(socket_.get(), &listed), "list the neighbours");
   const auto all = own(listed, nl_cache_free);
@@ -252,9 +252,8 @@ void Netlink::readdress_neighbours(const HardwareAddress& old, const HardwareAdd
     if (!is_learned || rtnl_neigh_get_family(entry) == AF_BRIDGE ||
         bytes_in(rtnl_neigh_get_lladdr(entry)) != old)
       continue;
-    rtnl_neigh_set_lladdr(entry, hardware_address(now).get());
     rtnl_neigh_unset_state(entry, ~0);
-    rtnl_neigh_set_state(entry, NUD_STALE);
+    rtnl_neigh_set_state(entry, NUD_NONE);
     check(rtnl_neigh_add(socket_.get(), entry, NLM_F_CREATE | NLM_F_REPLACE), "change a neighbour");
   }
 }

@@ -69,8 +69,8 @@ class Netlink {
   // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.
   void expect_neighbour(int interface, const std::string& address);
   void forget_neighbour(int interface, const std::string& address);
-  // Every entry that was learned with the old hardware address gets the new.
-  void readdress_neighbours(const HardwareAddress& old, const HardwareAddress& now);
+  // Every entry that was learned with that hardware address is emptied, so the kernel asks again.
+  void doubt_neighbours_at(const HardwareAddress& old);
 
  private:
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;

@@ -36,21 +36,23 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
 }
 
 // The member that has taken over that place's address, or else the place itself. An attached machine cannot
-// be asked, so it must have announced itself.
+// be asked, so the router is left to look for one that may have moved to another cable.
 uint32_t DeviceGate::successor_of(uint32_t place, const IpAddress& address) const {
   if (holds_address(sandbox_, station_, {}, address)) return LanPlace::kRouter;
   for (uint32_t device = 0; device < sandbox_.count_devices(station_); ++device) {
     const uint32_t other = LanPlace::kFirstDevice + device;
-    if (other != place && holds_address(sandbox_, station_, device, address) &&
-        sandbox_.interface_of_device(station_, device).is_up)
-      return other;
+    if (other == place || !holds_address(sandbox_, station_, device, address)) continue;
+    const InterfaceState heir = sandbox_.interface_of_device(station_, device);
+    if (!heir.is_up) continue;
+    doubt_neighbour_unless(sandbox_, station_, address, heir.hardware_address);
+    return other;
   }
   const uint32_t cables = sandbox_.count_cable_places(station_);
   const int port = cables == 0 ? 0 : port_that_answers(sandbox_, station_, address);
   for (uint32_t other = LanPlace::kFirstAttached; other < LanPlace::kFirstAttached + cables; ++other) {
     if (LanPlace{.number = other}.cables_port() == port) return other;
   }
-  return place;
+  return port == 0 && cables > 1 && place >= LanPlace::kFirstAttached ? LanPlace::kRouter : place;
 }
 
 Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {

@@ -73,6 +73,17 @@ IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSum
   return ip.destination;
 }
 
+// The station's entry, and its hardware address, which is empty if there is none.
+std::pair<ndmsg, std::string> neighbour_on_lan(const Sandbox& sandbox, uint32_t station,
+                                               const IpAddress& address) {
+  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = sandbox.number_of_bridge(station)};
+  const std::string body = std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
+  const std::string entry = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
+  if (entry.size() < sizeof header) return {};
+  return {header_at<ndmsg>(entry),
+          std::string{raw_netlink::find(std::string_view{entry}.substr(sizeof header), NDA_LLADDR)}};
+}
+
 }  // namespace
 
 // An ICMP error goes where an answer to the packet that it quotes would.
@@ -121,19 +132,21 @@ bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_
   return route.size() >= sizeof(rtmsg) && header_at<rtmsg>(route).rtm_type == RTN_LOCAL;
 }
 
+void doubt_neighbour_unless(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                            const HardwareAddress& expected) {
+  auto [header, hardware] = neighbour_on_lan(sandbox, station, address);
+  if (hardware.empty() || hardware == bytes_of(expected) || (header.ndm_state & NUD_PERMANENT) != 0) return;
+  header.ndm_state = NUD_NONE;
+  const std::string body = std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
+  sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, body));
+}
+
 int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
-  const int bridge = sandbox.number_of_bridge(station);
-  const auto ask = [&](ndmsg header, const std::string& key) {
-    return sandbox.ask_of_routes(station, {},
-                                 raw_netlink::request(RTM_GETNEIGH, 0, std::string{bytes_of(header)} + key));
-  };
-  const std::string neighbour =
-      ask({.ndm_family = family_of(address), .ndm_ifindex = bridge}, address_attribute(NDA_DST, address));
-  if (neighbour.size() < sizeof(ndmsg)) return 0;
-  const std::string_view hardware =
-      raw_netlink::find(std::string_view{neighbour}.substr(sizeof(ndmsg)), NDA_LLADDR);
-  const std::string entry = ask({.ndm_family = AF_BRIDGE}, raw_netlink::attribute(NDA_LLADDR, hardware) +
-                                                               raw_netlink::number(NDA_MASTER, bridge));
+  const std::string body =
+      std::string{bytes_of(ndmsg{.ndm_family = AF_BRIDGE})} +
+      raw_netlink::attribute(NDA_LLADDR, neighbour_on_lan(sandbox, station, address).second) +
+      raw_netlink::number(NDA_MASTER, sandbox.number_of_bridge(station));
+  const std::string entry = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
   return entry.size() < sizeof(ndmsg) ? 0 : header_at<ndmsg>(entry).ndm_ifindex;
 }
 

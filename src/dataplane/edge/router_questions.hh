@@ -17,6 +17,10 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
 bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
                    const IpAddress& address);
 
+// Has the station ask again who has the address, if it remembers any hardware address but that one.
+void doubt_neighbour_unless(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                            const HardwareAddress& expected);
+
 // The number of the LAN's port on which the address last answered, or 0.
 int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
 
