@@ -5,6 +5,7 @@
 **How it showed.** A program mapped an old file in `/var/tmp` read-only, and went on reading the old bytes after a write.
 
 **Cause.** The mapping stays with the overlay's original. skein copies beforehand only the watched files of the scenario's folder, and only up to 256 MiB and 10,000 entries. Past those bounds a hard link is stale too.
+An independent check found two more cases. A read-only file is not copied, though the run can make it writable. And each overlay makes its own copy of a file that has names in both.
 
 **Fix.** None yet. Copying a temporary folder's files would cut a run off from those that other programs are writing. That page has the other options.
 

@@ -19,6 +19,23 @@ def test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping(skein):
     assert (apps / "app.out").read_text() == "new\n"
 
 
+@open_bug("sweep-maps-stale-temporary-file")
+def test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping(skein):
+    give(skein, "deep/state", "old").chmod(0o444)
+    give(skein, "map.py", MAP_THEN_WRITE.replace("os.write", "os.chmod('deep/state', 0o644); os.write"))
+    [apps] = sweep(skein, "/usr/bin/python3 -S map.py", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n"
+
+
+@open_bug("sweep-maps-stale-temporary-file")
+def test_a_change_shows_through_a_hard_link_in_a_temporary_folder(skein):
+    with tempfile.TemporaryDirectory(dir=skein.folder.parent) as folder:
+        skein.prefix = ["env", f"TMPDIR={folder}"]
+        Path(folder, "second").hardlink_to(give(skein, "first", "old\n"))
+        [apps] = sweep(skein, f"echo new >first; cat {folder}/second", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n"
+
+
 @open_bug("sweep-cannot-change-huge-temporary-file")
 @pytest.mark.parametrize("any_user", ["nobody"], indirect=True)
 def test_a_run_may_replace_another_users_huge_temporary_file(any_user):
