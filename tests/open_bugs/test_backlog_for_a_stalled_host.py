@@ -17,7 +17,7 @@ while not os.path.exists("go"):
 for _ in range(1200):
     time.sleep(0.001)
     for _ in range(100):
-        sender.sendto(b"", peer)
+        sender.sendto(bytes(1400), peer)  # The hosts' sockets could hold a third of them, were they empty.
 open("done", "w").close()
 """
 
