@@ -8,7 +8,8 @@ A model, reading the project's documents, listed these. Unless a row names a tes
 | A host that is silent for 7 s in the set-up makes the client give up | [Fixed](bugs/client-gives-up-in-a-stalled-set-up.md) |
 | Exit status 2 for a host that dies in the rehearsal, or that a sweep waits for | [Fixed](bugs/dead-named-host-reads-as-bad-input.md) |
 | 87,000 packets for a stalled host block a host's endpoints | [Open](bugs/backlog-for-a-stalled-host-blocks-endpoints.md) |
-| A run fell 21 s behind, and was not stopped | [Fixed](bugs/run-far-behind-is-not-stopped.md) |
+| A run fell 21 s behind, and was not stopped | [One cause is fixed](bugs/run-far-behind-is-not-stopped.md). The other, the wait for a slow host's relief, is kept |
+| An overloaded run in loose order had 39 `delivered` packets that its probe never got | Not reproduced. In two overloaded loose runs with a pause of 2.5 s, all 3,241 `delivered` datagrams reached their socket. That probe learns of drops at its full socket only from a later datagram, so it would miss any at the end. That is a guess |
 | In loose order, a stall during an agreement holds every host | [No agreement can close that gap](bugs/waiting-behind-others.md#in-loose-order-a-change-holds-every-host-while-one-is-stalled), short of putting every change off by `host_timeout` |
 | A slow host holds the others up, and slow link state stops the run | No bug. Exact order must wait for a host's endpoints, whose processes cannot move. The run is `late`, and names the cause |
 | Survivors may never catch up; a lag of 17 s | No bug. They catch up only as fast as their spare cores and their network allow. Those seven machines [had trips of up to 2 ms, and three were short of cores](stalls-and-the-timeout.md#how-fast-it-catches-up). The run is `late` or `degraded` |

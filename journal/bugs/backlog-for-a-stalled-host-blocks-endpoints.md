@@ -18,4 +18,4 @@ The first, with a clock for each endpoint's uplink, is the next thing to try.
 
 **Test.** `test_a_backlog_for_a_stalled_host_holds_up_no_other_endpoint`, which is expected to fail.
 
-The test uses the clock, and passed once with no fix, for a cause that was not traced. So it is marked as unsteady.
+With empty datagrams the test passed one time in three, probably because the sockets between the hosts can hold the 33,000 that take it past the limit. With 1,400 B each it failed three times of three. It uses the clock, so it is marked as unsteady.

@@ -9,7 +9,9 @@
 - While a slow host was about to give up its satellites, up to 30 s was excused.
 - In loose order, each silence gave [a backlog](long-cut-in-loose-order-stops-the-run.md) as long as the whole lag, and not as long as that silence. So each doubled the limit. A second's silence in every four kept a run going that was 59 s behind.
 
-**Fix.** Only standstills are excused. In loose order the longest of them counts once more, for its backlog.
+**Fix.** In loose order only the longest standstill counts once more, for its backlog.
+
+**Failed try.** The excuse for a relief was taken out too, and put back. Without it, runs that 0.5.0 finished whole were stopped just before the move: the one with 30 ms added, and one whose host fell to 1 Mbit/s for 8 s. With 8 ms, or 4 Mbit/s, a run is only 1.6 s behind. So the manual still names that exception.
 
 **Not built.** Each of these would let the run with the far host end whole within the limit.
 
@@ -20,6 +22,4 @@
 
 A host that has no satellites, and cannot build link state in time, also stops the run. Its endpoints need that state, and it may have to take over from any other host.
 
-**Cost.** A host that suddenly leaves the run under about a fifth of the clock's pace now stops it. With 8 ms added, or behind 4 Mbit/s, the host is relieved with the run 1.6 s behind. Packets that drain after a stop can still be over 5 s late.
-
-**Test.** `test_a_run_stops_at_five_seconds_behind_though_a_slow_host_is_to_be_relieved`, and `FirstHost.BriefSilencesExcuseNoLagThatCameBeforeThem`. `test_a_host_that_turns_slow_gives_all_its_satellites_away` had required the breach, and now adds 8 ms.
+**Test.** `FirstHost.BriefSilencesExcuseNoLagThatCameBeforeThem`.

@@ -38,7 +38,7 @@ def stalls(lab, name):
 
 @contextlib.contextmanager
 def is_far(lab, name):
-    lab.network.delay([name], 0.008)
+    lab.network.delay([name], 0.03)
     yield
 
 
@@ -48,13 +48,11 @@ def has_a_thin_link(lab, name):
     yield
 
 
-@contextlib.contextmanager
-def is_very_far(lab, name):
-    lab.network.delay([name], 0.03)
-    yield
-
-
-def run_through(skein, machines, fault, victim, dilation):
+@pytest.mark.parametrize(
+    "fault, victim, dilation",
+    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
+)
+def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
     lab = machines(3)
     lab.start()
     settings = scenario(
@@ -68,28 +66,12 @@ def run_through(skein, machines, fault, victim, dilation):
     skein.wait_for_run_time(run, 0.2, *lab.options)
     with fault(lab, victim):
         result = run.result()
-    assert {host["state"] for host in result.summary["hosts"]} == {"up"}
-    return result
-
-
-@pytest.mark.parametrize(
-    "fault, victim, dilation",
-    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
-)
-def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
-    result = run_through(skein, machines, fault, victim, dilation)
     summary = result.summary
     assert (summary["sync"], summary["stopped"], result.hosts[victim]["satellites"]) == ("exact", None, [])
     assert victim in {move["from"] for move in summary["moves"]}
-    replay = skein("replay", result.folder, expect=FINISHED).stdout
+    assert {host["state"] for host in summary["hosts"]} == {"up"}
+    replay = skein("replay", run.out, expect=FINISHED).stdout
     assert "synthetic digest: identical" in replay and re.search(r"packets: (\d+) of \1 identical", replay)
-
-
-@pytest.mark.slow
-@needs_delay_line
-def test_a_run_stops_at_five_seconds_behind_though_a_slow_host_is_to_be_relieved(skein, machines):
-    """At a tenth of the clock's pace, it would be 9 s behind by the time of the move."""
-    assert run_through(skein, machines, is_very_far, "h2", 10).summary["stopped"]["reason"] == "behind"
 
 
 def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpoint(skein, machines):
