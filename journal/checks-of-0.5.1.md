@@ -43,3 +43,25 @@ Again, most finds in the fixes were caused by them. The repairs of those, and th
 - One overloaded run in loose order had 39 `delivered` packets that its probe never got. Three runs differed from their replays after a takeover.
 - With `split = "packet"`, users' goodput changed by a factor of 0.5 to 6, and was not compared with Linux again.
 - 20,000 overlapping ramps on one satellite take 28 s for a run of 400 s, and 8,000 take 4 s for 160 s.
+
+## The third checks
+
+Three models checked 004af504, and three more tried to break the fixes that followed. Each find has its page.
+
+| build | what held |
+|---|---|
+| 004af504 | 125 runs with random faults on 3 to 8 hosts had no crash, no early or doubled packet among 561,000, and no lost event |
+| 004af504 | 158 rounds of edits and disk faults over real ssh, and 107 runs with power cuts, lost no saved result. Nor did an upgrade from 0.5.0 and back |
+| 004af504 | 1,568 means and intervals of sweeps under faults agreed with a separate calculation. 369 variants of input files had no silent misreading |
+| 004af504 | 100 random scenarios gave one answer on 1, 2, 3 and 5 hosts. The checker objected to one packet, since it rounds up the end of an outage that keeps its length |
+| dce053ab | All 131 scripts that showed 0.5.0's bugs passed |
+| bd513e23 | Halyard on eight hosts with one killed was `degraded` and saved, six times. Four of those stopped as behind, on a machine with a load of up to 200 |
+
+Half of the finds in the fixes were caused by them. Five finds had one cause, which remains: [a tombstone names no cluster](bugs/returning-host-removes-saved-results.md). The repairs have had no independent check. Nobody followed these leads:
+
+- A power cut of every host in a run's first second, with one lost disk, left no result four times.
+- With every disk read-only, and sound pieces on different hosts, `fetch` fails.
+- New keys with both a moved and a recreated folder, across an interrupted `up`, started hosts empty with status 0.
+- After a restore of 1,246 runs, `up` was still copying at 150 s.
+- Near one run's end, `status` showed the larger side as down.
+- A trace's uplink rate of 0 hides the hole that follows in its downlink too.

@@ -41,3 +41,16 @@ The medians are higher with the fixes, and so is the waiting. So the offline loa
 | 400,000 web users | 3.96 (3.78 to 4.11) | 3.77 (3.76 to 4.13) |
 
 Halyard's median is 10% higher, which is within the spread. Real packets were not timed again.
+
+## A dead host's queues, and traces
+
+004af504 and dce053ab ran in turns, three times each, on a guest that waited for under 0.1 s. These are medians and ranges, in seconds.
+
+| load | 004af504 | dce053ab |
+|---|---|---|
+| Halyard at scale 2.5 | 6.72 (6.31 to 6.94) | 6.63 (6.26 to 7.16) |
+| Halyard at scale 1, on three hosts | 5.58 (5.44 to 5.67) | 5.88 (5.29 to 6.06) |
+| 400,000 web users | 3.87 (3.77 to 4.38) | 4.27 (4.08 to 4.30) |
+| `tcp-64` at scale 1, in thousands of packets a second | 68 (63 to 76) | 60 (59 to 61) |
+
+The offline ranges overlap. The real load overloads its one thread, which carried 12% fewer packets. That was not traced to a fix.
