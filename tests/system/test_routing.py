@@ -364,6 +364,20 @@ def test_the_balancer_parts_large_flows_that_drew_one_way(ring, seed):
     assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("flows", [2, 4])
+def test_the_balancer_parts_a_few_large_flows_for_one_destination(ring, flows, seed):
+    """Together they are 16 Mbit/s, and each way round has room for half of them."""
+    ring.settings |= {"duration": "800 ms", "isl": {"rate": "10 Mbit/s"}, "record": {}, "seed": seed}
+    senders = [f"e{number}" for number in range(flows)]
+    ring.settings["endpoints"] = [{"name": name, "satellite": "r/0/0"} for name in senders]
+    ring.settings["endpoints"].append({"name": "b", "satellite": "r/0/4"})
+    ring.route(balance=True, period="100 ms")
+    packets = [packet for name in senders for packet in stream(name, "b", 625_000 * flows, 800 * MS)]
+    result = ring.send(packets, hosts=2)
+    assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
+
+
 @pytest.mark.parametrize("split", ["flow", "packet"])
 @pytest.mark.parametrize("busy", [60, 120])
 def test_ties_do_not_thin_load_along_a_balanced_path(ring, split, busy):

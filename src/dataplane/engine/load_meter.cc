@@ -44,7 +44,7 @@ LinkTally& LoadMeter::between(const Slot& slot, NodeId from, NodeId to) {
 
 void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools,
                             const Fates& fates, const SplitKeys& keys) {
-  const bool needs_keys = network_.scenario().routing.flows_draw_ties();
+  const bool needs_keys = !network_.scenario().routing.splits_by_packet;
   // Each step misses the cache, so it is taken for a batch of packets at once.
   constexpr size_t kBatch = 32;
   std::array<const Packet*, kBatch> young{};

@@ -1,9 +1,12 @@
 #include "model/routing/flow_graph.hh"
 
+#include <deque>
 #include <map>
 #include <queue>
 
+#include "model/routing/route_overrides.hh"
 #include "model/routing/route_spread.hh"
+#include "model/routing/share_fit.hh"
 #include "model/routing/sweep_graph.hh"
 
 namespace skein {
@@ -29,7 +32,7 @@ class Untangler {
         return arc.second > 0 && arc.first < slot_.links.size() && !is_done_[head(arc.first)];
       });
       if (step.arc == arcs.end()) {
-        is_done_[step.router] = true;
+        if (!std::exchange(is_done_[step.router], true)) in_order_.push_front(step.router);
         path.pop_back();
         continue;
       }
@@ -46,6 +49,9 @@ class Untangler {
     }
   }
 
+  // Each router comes before those that it sends to.
+  const std::deque<uint32_t>& in_order() const { return in_order_; }
+
  private:
   struct Step {
     uint32_t router = 0;
@@ -57,7 +63,48 @@ class Untangler {
   const Slot& slot_;
   std::map<uint32_t, Arcs>& arcs_of_;
   std::map<uint32_t, bool> is_done_;
+  std::deque<uint32_t> in_order_;
 };
+
+// A commodity's traffic at one router.
+struct Passing {
+  double rest_bps = 0;
+  std::vector<const Commodity::LargeFlow*> large;
+};
+
+// What takes the likeliest tie is many flows, and the balancer's rows split those.
+std::map<uint32_t, Passing> at_sources(const Commodity& commodity) {
+  std::map<uint32_t, Passing> passing;
+  for (const Commodity::Source& source : commodity.sources) passing[source.router].rest_bps = source.bps;
+  for (const Commodity::LargeFlow& flow : commodity.large_flows) {
+    if (flow.key.takes_likeliest) continue;
+    Passing& own = passing[flow.source.router];
+    own.rest_bps = std::max(0.0, own.rest_bps - flow.source.bps);
+    own.large.push_back(&flow);
+  }
+  return passing;
+}
+
+// Fits the shares to what the large flows draw there, and returns the traffic that each then gets.
+std::vector<Passing> deal_out(Passing passing, NodeId router, const Forks::Settings& settings,
+                              std::vector<double>& shares) {
+  const auto draw_of = [&](const Commodity::LargeFlow* flow) { return settings.draw(router, flow->key); };
+  std::ranges::stable_sort(passing.large, {}, draw_of);
+  std::vector<DrawnFlow> drawn;
+  drawn.reserve(passing.large.size());
+  for (const Commodity::LargeFlow* flow : passing.large) drawn.push_back({draw_of(flow), flow->source.bps});
+  if (!drawn.empty()) shares = fit_shares(shares, drawn, passing.rest_bps);
+
+  std::vector<Passing> parts;
+  double border = 0;
+  size_t next = 0;
+  for (const double share : shares) {
+    parts.push_back({share * passing.rest_bps});
+    for (border += share; next < drawn.size() && drawn[next].draw <= border * UINT32_MAX; ++next)
+      parts.back().large.push_back(passing.large[next]);
+  }
+  return parts;
+}
 
 }  // namespace
 
@@ -193,23 +240,40 @@ Spread FlowGraph::follow(const Commodity& commodity, const Slot& routed) {
   return spread;
 }
 
-std::vector<NextHop> FlowGraph::rows_of(const Commodity& commodity, const Spread& spread) const {
+FlowGraph::Steering FlowGraph::rows_of(const Commodity& commodity, const Spread& spread) const {
   std::map<uint32_t, Arcs> arcs_of;
   for (const auto& [arc, bps] : spread) arcs_of[tail(arc)][arc] += bps;
   Untangler untangler{slot_, arcs_of};
   for (const auto& [router, arcs] : arcs_of) untangler.untangle_from(router);
-  std::vector<NextHop> rows;
-  for (const auto& [router, arcs] : arcs_of) {
+  Steering steering;
+  std::map<uint32_t, Passing> passing = at_sources(commodity);
+  for (const uint32_t router : untangler.in_order()) {
+    Arcs& arcs = arcs_of[router];
+    std::erase_if(arcs, [](const auto& arc) { return arc.second == 0; });
+    if (arcs.empty()) continue;
     double total = 0;
     for (const auto& [arc, bps] : arcs) total += bps;
-    for (const auto& [arc, bps] : arcs) {
-      if (bps == 0 || NodeId{router} == commodity.destination) continue;
-      rows.push_back({NodeId{router}, commodity.destination,
-                      is_link(arc) ? slot_.links[arc].to : commodity.destination,
-                      static_cast<float>(bps / total)});
+    std::vector<double> shares;
+    for (const auto& [arc, bps] : arcs) shares.push_back(bps / total);
+    const std::vector<Passing> parts =
+        deal_out(passing[router], NodeId{router}, fork_settings(network_.scenario()), shares);
+    for (size_t at = 0; const auto& [arc, planned_bps] : arcs) {
+      const Passing& part = parts[at];
+      const auto share = static_cast<float>(shares[at++]);
+      const NodeId next = is_link(arc) ? slot_.links[arc].to : commodity.destination;
+      if (share > 0 && NodeId{router} != commodity.destination)
+        steering.rows.push_back({NodeId{router}, commodity.destination, next, share});
+      double bps = part.rest_bps;
+      for (const Commodity::LargeFlow* flow : part.large) bps += flow->source.bps;
+      steering.taken.push_back({arc, std::ceil(bps)});
+      if (!is_link(arc)) continue;
+      Passing& there = passing[index_of(next)];
+      there.rest_bps += part.rest_bps;
+      there.large.insert(there.large.end(), part.large.begin(), part.large.end());
     }
   }
-  return rows;
+  std::ranges::stable_sort(steering.rows, {}, &NextHop::node);
+  return steering;
 }
 
 }  // namespace skein

@@ -14,7 +14,7 @@ struct Commodity {
     uint32_t router = 0;
     double bps = 0;
   };
-  // A part of a source's that is too large for its draws among ties to even out.
+  // A part of a source's that is too large for its draws to even out.
   struct LargeFlow {
     Source source;
     SplitKey key;
@@ -60,8 +60,12 @@ class FlowGraph {
   Spread route(const Commodity& commodity, double share, bool minds_load);
   // All of it, as a table of routes over the same links takes it.
   Spread follow(const Commodity& commodity, const Slot& routed);
+  struct Steering {
+    std::vector<NextHop> rows;
+    Spread taken;  // Where those take the traffic, given what its large flows draw.
+  };
   // Rows for every router that the spread passes. They form no loop, and never lead to a router without one.
-  std::vector<NextHop> rows_of(const Commodity& commodity, const Spread& spread) const;
+  Steering rows_of(const Commodity& commodity, const Spread& spread) const;
 
   // Routers that it has passed, in searches and along routes.
   uint64_t work() const { return work_; }

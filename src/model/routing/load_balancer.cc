@@ -65,7 +65,7 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
     if (own.sources.empty() || own.sources.back().router != router) own.sources.push_back({router});
     own.sources.back().bps += bps;
     own.bps += bps;
-    if (scenario.routing.flows_draw_ties() && (bps >= large_bps || flow.key.takes_likeliest))
+    if (!scenario.routing.splits_by_packet && (bps >= large_bps || flow.key.takes_likeliest))
       own.large_flows.push_back({{router, bps}, flow.key});
   }
   std::ranges::stable_sort(all, std::greater{}, &Commodity::bps);
@@ -120,7 +120,11 @@ class Rerouter {
     for (size_t at = 0; at < commodities_.size(); ++at) {
       Spread whole;
       for (const Spread& slice : slices_[at]) whole.insert(whole.end(), slice.begin(), slice.end());
-      const std::vector<NextHop> more = graph_.rows_of(commodities_[at], whole);
+      const auto [more, taken] = graph_.rows_of(commodities_[at], whole);
+      if (!commodities_[at].large_flows.empty()) {
+        graph_.lay(whole, -1);
+        graph_.lay(taken);
+      }
       if (rows.size() + more.size() <= ControllerAnswer::kMostRows)
         rows.insert(rows.end(), more.begin(), more.end());
     }

@@ -124,6 +124,11 @@ bool needs_forks(const Network& network, const Slot& slot) {
   return network.scenario().routing.equal_cost || !slot.lost_links.empty() || !slot.rules.next_hops().empty();
 }
 
+Forks::Settings fork_settings(const Scenario& scenario) {
+  return {key_of(scenario.seed, Purpose::kSplit), scenario.routing.splits_by_packet,
+          scenario.routing.equal_cost, scenario.control.balances};
+}
+
 void prepare_forks(const Network& network, const Slot& slot, size_t columns, Forks& forks) {
   const Scenario& scenario = network.scenario();
   const std::span<const uint32_t> first_way = slot.weighted_links().first_link;
@@ -135,9 +140,7 @@ void prepare_forks(const Network& network, const Slot& slot, size_t columns, For
     if (scenario.routing.equal_cost || ways != links)
       routers[router].tie_rows = static_cast<uint8_t>((ways + 7) / 8);
   }
-  forks.reset({key_of(scenario.seed, Purpose::kSplit), scenario.routing.splits_by_packet,
-               scenario.routing.equal_cost, scenario.control.balances},
-              std::move(routers), slot.routes.stride, columns);
+  forks.reset(fork_settings(scenario), std::move(routers), slot.routes.stride, columns);
 }
 
 void finish_columns(const Network& network, Slot& slot, ColumnRange columns, Forks* forks) {

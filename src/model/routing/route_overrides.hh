@@ -19,4 +19,6 @@ uint32_t port_of(const Network& network, const Slot& slot, const NextHop& row);
 // The rows that decide where `router` sends a packet for `to`. None if the shortest path does.
 std::span<const NextHop> rows_for(const Network& network, const Slot& slot, NodeId router, NodeId to);
 
+Forks::Settings fork_settings(const Scenario& scenario);
+
 }  // namespace skein

@@ -13,8 +13,10 @@ template <typename Take>
 void each_port(const Network& network, const RouteTable& routes, NodeId router, uint32_t column,
                const Spreading& how, Take take) {
   const Forks* const forks = routes.forks;
+  const auto take_drawn = [&] { take(forks->choose(router, column, [&] { return how.flow.value(); }), 1.0); };
   if (const Forks::Branch* branch =
           forks == nullptr || !how.heeds_rows ? nullptr : forks->find(router, column)) {
+    if (how.flow && !how.flow->takes_likeliest) return take_drawn();
     for (uint32_t drawn = 0; drawn < UINT32_MAX; drawn = branch++->greatest_draw)
       take(branch->port, (branch->greatest_draw - drawn) / double{UINT32_MAX});
     return;
@@ -22,7 +24,7 @@ void each_port(const Network& network, const RouteTable& routes, NodeId router, 
   const uint32_t ties =
       forks != nullptr && network.scenario().routing.equal_cost ? forks->count_ties(router, column) : 0;
   if (ties == 0) return take(routes.port_anywhere(router, column), 1.0);
-  if (how.flow) return take(forks->choose(router, column, [key = *how.flow] { return key; }), 1.0);
+  if (how.flow) return take_drawn();
   for (uint32_t port = 0; port < forks->router(index_of(router)).links; ++port) {
     if ((forks->ties(index_of(router), port / 8)[column] >> port % 8 & 1) != 0) take(port, 1.0 / ties);
   }

@@ -15,7 +15,7 @@ struct RoutedShare {
 };
 
 struct Spreading {
-  std::optional<SplitKey> flow;  // If it is all one flow, which takes only the tie that it draws.
+  std::optional<SplitKey> flow;  // If it is all one flow, which takes only the way that it draws.
   bool heeds_rows = true;        // Or else ties come before next hops.
 };
 

@@ -48,8 +48,6 @@ struct RoutingSettings {
   // packet spraying: journal/users-routes.md.
   bool splits_by_packet = false;
   Nanos convergence{0};
-
-  bool flows_draw_ties() const { return equal_cost && !splits_by_packet; }
 };
 
 }  // namespace skein

@@ -39,6 +39,11 @@ class Forks {
     bool has_dead_ports = false, has_forks = false;
   };
   struct Settings {
+    uint32_t draw(NodeId at, SplitKey key) const {
+      const uint64_t own = mix((seed + key.flow) * kGoldenStep + (by_packet ? key.packet : 0));
+      return static_cast<uint32_t>(mix(own + index_of(at) * kGoldenStep) >> 32);
+    }
+
     uint64_t seed = 0;
     bool by_packet = false;
     bool splits_ties = false;  // Or else the lowest port wins.
@@ -111,7 +116,7 @@ class Forks {
     if (const Branch* branch = find(at, column)) {
       const SplitKey own = key();
       if (own.takes_likeliest && !settings_.rows_split_all) return branch[-1].port;
-      for (const uint32_t drawn = draw(at, own); drawn > branch->greatest_draw;) ++branch;
+      for (const uint32_t drawn = settings_.draw(at, own); drawn > branch->greatest_draw;) ++branch;
       return branch->port;
     }
     const uint64_t count = count_ties(at, column);
@@ -145,11 +150,8 @@ class Forks {
   size_t first_place(uint32_t at, uint32_t column) const {
     return ((uint64_t{at} << 18 | column) * kGoldenStep) >> place_shift_;
   }
-  uint32_t draw_for_tie(NodeId at, SplitKey key) const { return key.takes_likeliest ? 0 : draw(at, key); }
-  uint32_t draw(NodeId at, SplitKey key) const {
-    const uint64_t own =
-        mix((settings_.seed + key.flow) * kGoldenStep + (settings_.by_packet ? key.packet : 0));
-    return static_cast<uint32_t>(mix(own + index_of(at) * kGoldenStep) >> 32);
+  uint32_t draw_for_tie(NodeId at, SplitKey key) const {
+    return key.takes_likeliest ? 0 : settings_.draw(at, key);
   }
 
   Settings settings_;

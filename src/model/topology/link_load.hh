@@ -32,7 +32,7 @@ struct LinkLoad {
 };
 
 // What has reached its first router, of one sender's packets for one receiver. They are told apart by their
-// key only where flows draw among ties.
+// key only where each flow keeps to one path.
 struct FlowLoad {
   NodeId from{}, to{};
   uint64_t bytes = 0;
