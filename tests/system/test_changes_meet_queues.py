@@ -10,7 +10,7 @@ import random
 import sys
 
 import pytest
-from support.offline import MS, event, satellites_of, send, stream
+from support.offline import MS, event, satellites_of, send, stream, world
 from support.scenario import scenario
 
 RATE, SPACING = "2 Mbit/s", 5 * MS
@@ -338,3 +338,51 @@ def test_a_contact_that_has_ended_sends_its_managed_queue_with_its_rows_loss(ske
     packets = stream("a", "v", every=MS // 10, start=900 * MS, until=940 * MS)
     result = send(skein, still_ring(endpoints=endpoints, isl=isl), packets)
     assert 160 < sum(row["detail"] == "loss" for row in result.packets) < 240
+
+
+def live_and_planned(steps, **subject):
+    events = [{"at": f"{ms} ms", **subject, **what} for ms, what in steps.items()]
+    changes = [{"known": f"{ms - 400} ms", **one} for ms, one in zip(steps, events)]
+    return {"changes": changes}, {"events": events}
+
+
+DEEP_QUEUE = {"up_rate": RATE, "queue": "1 s"}
+FADE_WHILE_DOWN = {1000: {"down": True}, 1200: {"rate": "300 kbit/s"}, 2000: {"rate": "10 kbit/s"}}
+
+
+@pytest.mark.parametrize(
+    "steps, terminal",
+    [
+        (FADE_WHILE_DOWN, {"burst": "300 kB"}),
+        ({2000: {"rate": "5 kbit/s"}}, {"rate_at_min_elevation": "30 %"}),
+    ],
+)
+def test_a_live_fade_makes_a_groups_queue_last_over_a_minute(skein, steps, terminal):
+    settings = world(
+        duration="3 s",
+        time={"dilation": 1},
+        terminal={**DEEP_QUEUE, **terminal},
+        terminals=[{"name": "u", "count": 2, "lat": 47, "lon": 7, "radius": "50 km"}],
+        traffic=[{"from": "u", "to": "gateway", "rate": "12 Mbit/s"}],
+    )
+    live, planned = (skein.run(settings | log, "--offline") for log in live_and_planned(steps, group="u"))
+    assert counts_of(live) == counts_of(planned)
+
+
+def test_a_fade_after_a_down_alters_no_fate_of_an_endpoints_packets(skein):
+    packets = stream("a", "v", every=SPACING // 3, until=990 * MS)
+    settings = world(DEEP_QUEUE, duration="3 s")
+    live, planned = (
+        send(skein, settings | log, packets) for log in live_and_planned(FADE_WHILE_DOWN, node="a")
+    )
+    assert fates(live) == fates(planned)
+
+
+def test_no_packet_enters_the_link_of_a_gateway_that_is_down_after_its_delay_has_ended(skein):
+    """Those in flight arrive behind the delayed ones, and hops.csv counts that as a wait before leaving."""
+    events = [event(0, 1000 * MS, node="g", delay="400 ms"), event(1100 * MS, 2000 * MS, node="g", down=True)]
+    result = send(skein, still_ring(events=events), stream("v", "a", every=SPACING, until=1900 * MS))
+    hops = [hop for hop in result.table("hops") if hop["from"] == "g"]
+    assert max(hop["arrived_ns"] for hop in hops) < 1100 * MS < max(hop["left_ns"] for hop in hops)
+    arrivals = [hop["left_ns"] + hop["delay_ns"] for hop in hops]
+    assert arrivals == sorted(arrivals)

@@ -119,8 +119,8 @@ void Departures::time_again(RunTime now) {
     const TickTime turn = held.from = queue.busy_until;
     const RunTime joined = held.waiting.packet->time;
     AccessLink link = link_at(held.waiting, now);
-    if (turn - joined > kLongestQueueWait ||
-        (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
+    if (held.was_timed_ahead) link.set_joined(joined);
+    if (link.times_out(turn, joined) || (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
         queue.busy_until > held.deadline) {
       queue.busy_until = turn;
       held.waiting.packet->drop_rule = DropRule::kWaitLimit;

@@ -14,8 +14,8 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
   // When a link is cut its queue is emptied, so the future turns of those packets are removed.
   while (!turns_.empty() && turns_.back() >= link.busy_until) turns_.pop_back();
   while (!turns_.empty() && turns_.front() <= arrival) turns_.pop_front();
-  if (RateSchedule::waits_too_long(link.busy_until, arrival)) return time_out(std::move(waiting), arrival);
   RateSchedule& rates = observer_.rates_for(waiting, arrival);
+  if (rates.times_out(link.busy_until, arrival)) return time_out(std::move(waiting), arrival);
   const bool must_wait = link.busy_until > arrival;
   if (rates.overflows(link.busy_until, arrival, taken.bytes) ||
       (must_wait && std::ssize(turns_) + taken.packets >= waiting.most_packets))

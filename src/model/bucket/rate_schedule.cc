@@ -129,7 +129,7 @@ std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arri
 }
 
 std::optional<TickTime> RateSchedule::charge_again(TickTime& busy_until, TickTime joined, double bytes) {
-  if (waits_too_long(busy_until, joined)) return std::nullopt;
+  if (times_out(busy_until, joined)) return std::nullopt;
   if (deadline_ != Limiter::kForever) deadline_ = joined + kLongestQueueWait;
   return charge(busy_until, joined, bytes);
 }

@@ -34,9 +34,16 @@ class RateSchedule {
   static bool waits_too_long(TickTime busy_until, TickTime arrival) {
     return busy_until - arrival > kLongestQueueWait;
   }
+  // The same, unless its link's end takes it sooner. Its turn then only tells its room, and may be far off.
+  bool times_out(TickTime busy_until, TickTime arrival) {
+    constexpr Nanos kFarthestTurn = std::chrono::hours{4};  // Ticks have room for that after the longest run.
+    return waits_too_long(busy_until, arrival) &&
+           (busy_until - arrival > kFarthestTurn || !is_cut_by(from_ticks(arrival) + kLongestQueueWait));
+  }
+  virtual bool is_cut_by(RunTime /*time*/) { return false; }
   // Whether a packet that arrives then finds no room, or would wait too long.
   bool is_full(TickTime busy_until, TickTime arrival, double more_bytes = 0) {
-    return waits_too_long(busy_until, arrival) || overflows(busy_until, arrival, more_bytes);
+    return times_out(busy_until, arrival) || overflows(busy_until, arrival, more_bytes);
   }
   // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
   // that is counted in packets holds any number of bytes.

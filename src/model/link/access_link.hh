@@ -66,7 +66,7 @@ class AccessLink : public LinkOutlook {
     return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) || is_in_tail(time) ||
            is_cut_by(time);
   }
-  bool is_cut_by(RunTime time) { return is_cut(route_.slot_end, time); }
+  bool is_cut_by(RunTime time) final { return is_cut(route_.slot_end, time); }
   // The end of the trace's stretch at a rate of 0 that holds the link at `time`, or else `time`.
   TickTime held_until(RunTime time);
   // Takes a packet whose last bit is sent at `leaves` to the far end.

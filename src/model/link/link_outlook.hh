@@ -24,6 +24,10 @@ class LinkOutlook : public RateSchedule {
   LinkOutlook(EpochCursor& cursor, NodeId from, NodeId to, RunTime now)
       : LinkOutlook(cursor, from, to, now, {.until = Limiter::kIdle}) {}
 
+  // For a packet that is timed again: the sky is frozen where it was the first time, if that is still to
+  // come.
+  void set_joined(RunTime joined) { sky_until_ = std::max(now_, joined + kLongestQueueWait); }
+
   // When a packet leaves, or nothing if it is dropped. That is for good, so changes must wait for it.
   std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
                                double more_bytes = 0) {
@@ -69,13 +73,13 @@ class LinkOutlook : public RateSchedule {
   // Past skies are not kept, so satellites stand where they do now.
   Stage past_stage_at(TickTime time) override { return {limiter_at(time, now_)}; }
   BucketChanges::Settings terminal_settings_at(RunTime time);
-  const Epoch& sky_at(RunTime time) { return cursor_.links_at(std::min(time, now_ + kLongestQueueWait)); }
+  const Epoch& sky_at(RunTime time) { return cursor_.links_at(std::min(time, sky_until_)); }
 
   EpochCursor& cursor_;
   const Network& network_;
   const Calendar* calendar_;
   NodeId from_, to_;
-  RunTime now_;
+  RunTime now_, sky_until_ = now_ + kLongestQueueWait;
 
  private:
   bool is_cut_off(RunTime slot_end, RunTime leaves) const;

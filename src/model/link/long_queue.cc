@@ -103,6 +103,7 @@ void LongQueue::time_again(EpochCursor& cursor) {
     entry.route.slot_end = std::min(entry.route.slot_end, known_until_);
     follow_link(network, entry.linked_since);
     AccessLink link{cursor, terminal_, direction_, entry.route, now(), {.until = Limiter::kIdle}};
+    link.set_joined(entry.enters);
     const double left = is_first ? first_left_ : entry.bytes;
     if (is_sure(entry.takes_link_until)) {
       keep_room(entry, link, left);
