@@ -386,3 +386,22 @@ def test_no_packet_enters_the_link_of_a_gateway_that_is_down_after_its_delay_has
     assert max(hop["arrived_ns"] for hop in hops) < 1100 * MS < max(hop["left_ns"] for hop in hops)
     arrivals = [hop["left_ns"] + hop["delay_ns"] for hop in hops]
     assert arrivals == sorted(arrivals)
+
+
+@pytest.mark.parametrize("discipline", ["tail_drop", "head_drop"])
+def test_a_turned_antennas_queue_is_passed_on_at_the_rate_that_an_event_has_set(skein, discipline):
+    """The satellite has twice the antenna's rate, and a queue far shorter than the antenna's."""
+    settings = world(
+        duration="2 s",
+        time={"dilation": 100, "epoch": "20 ms"},
+        handover={"slot": "100 s"},
+        gateway={"antennas": 1, "rate": "10 Mbit/s", "queue": "1 s", "discipline": discipline},
+    )
+    packets = stream("a", "v", every=MS * 6 // 10, until=900 * MS)
+    landings = [hop["from"] for hop in send(skein, settings, packets).table("hops") if hop["to"] == "g"]
+    assert landings[0] != landings[-1]
+    logs = live_and_planned({960: {"rate": "20 Mbit/s"}}, node=landings[0])
+    logs[0]["changes"][0]["known"] = "920 ms"
+    live, planned = (send(skein, settings | log, packets, hosts) for log, hosts in zip(logs, [2, 1]))
+    assert {row["fate"] for row in planned.packets} == {"delivered"}
+    assert fates(live) == fates(planned)

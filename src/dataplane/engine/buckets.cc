@@ -308,9 +308,15 @@ Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter,
   const std::optional<RunTime> lost =
       logged_losses_.cut_of(way.link.from, way.link.to, epoch_->start, leaves);
   if (!network_.is_satellite(std::max(way.link.from, way.link.to))) {
-    const auto again = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves);
-    if (again && *again < lost.value_or(kNever))
-      return {{Fate::kDelivered, *again}, true, std::min(*again, leaves)};
+    const auto missed = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves);
+    if (missed && missed->again < lost.value_or(kNever)) {
+      Outcome outcome{{Fate::kDelivered, missed->again}, true, std::min(missed->again, leaves)};
+      if (network_.is_satellite(way.link.from)) {
+        outcome.arrival = outcome.leaves = missed->turned;
+        outcome.missed_turn = turn;
+      }
+      return outcome;
+    }
   } else if (leaves >= cut_by_order_ && !lost) {
     return send_over(way, leaves);  // UnsureHops will say whether the link has lasted.
   }

@@ -151,6 +151,9 @@ class Buckets {
     RunTime leaves{};                         // The last time at which it is in the queue.
     Nanos delay{0}, by_event{0};              // The second is part of the first.
     std::optional<RunTime> arrival_before{};  // The link's last, if this one has booked another.
+    // The turn of one that stays at a satellite. Its `arrival` is only when the antenna turns away, since a
+    // change may yet alter how fast it is passed on.
+    RunTime missed_turn = kNever;
   };
   // Takes it on through one of that router's links.
   Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);

@@ -267,6 +267,7 @@ void Forwarder::look_past_link(TimedHop& hop) {
 
 // The loss of a host starts a slot.
 bool Forwarder::is_unsure(const TimedHop& hop) const {
+  if (hop.booking.missed_turn != kNever) return true;
   if (hop.booking.arrival >= my_.dispatcher.present_until() && my_.setup.may_outlive_a_host()) return true;
   return hop.booking.leaves >= my_.buckets.cut_by_order() &&
          my_.setup.network.is_satellite(std::max(hop.packet.course.node(), hop.to));
@@ -306,7 +307,10 @@ void Forwarder::cross(TimedHop hop) {
   };
   if (hop.booking.stays) {
     my_.buckets.count_return(packet.course.node(), my_.fates.bytes_of(packet));
-    return send_on(arrival);
+    if (hop.booking.missed_turn == kNever) return send_on(arrival);
+    const RunTime again = time_to_pass_on(my_.setup.network, *my_.cursor.at(arrival).slot,
+                                          packet.course.node(), to, hop.booking.missed_turn);
+    return send_on(std::max({arrival, hop.enters, again}));
   }
   if (packet.is_real()) note_real_hop(hop);
   packet.course.take(Course::step(packet.course.node(), to));

@@ -256,10 +256,12 @@ bool RouterQueues::aim_again(HeldPacket& held) const {
 // Unless they are lost with the link, its packets look up their routes again from where they are. They go no
 // faster than a satellite and one of its links can take them.
 void RouterQueues::empty_out(RouterQueue& queue, QueueFate fate) {
-  const Scenario& scenario = network_.scenario();
   const uint64_t epoch = index_of(epoch_->id);
   const bool is_severed = epoch_->slot->version.calendar->is_severed(queue.from, queue.to, epoch, epoch);
-  const Limiter pace = Limiter::of({std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps)});
+  const auto [satellite, gateway] = std::minmax(queue.from, queue.to);
+  const Limiter pace = fate == QueueFate::kLost
+                           ? Limiter{}
+                           : Limiter::of({rate_to_pass_on(network_, *epoch_->slot, satellite, gateway)});
   RunTime again = epoch_->start + (network_.is_satellite(queue.from) ? Nanos{0} : kLeastAntennaChange);
   for (HeldPacket& held : queue.take_if([](const HeldPacket&) { return true; })) {
     if (fate == QueueFate::kLost) {

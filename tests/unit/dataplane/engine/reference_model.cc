@@ -518,7 +518,8 @@ class Model {
       return !lasts || (scenario.handover.drop_in_flight && one.bound_for != kNoNode &&
                         one.bound_for != epoch.slot->satellite_of[network_.terminal_of(one.packet.to)]);
     };
-    const Limiter pace = Limiter::of({std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps)});
+    const Limiter pace =
+        Limiter::of({rate_to_pass_on(network_, *epoch.slot, std::min(from, to), std::max(from, to))});
     RunTime again = epoch.start + std::chrono::milliseconds{network_.is_satellite(from) ? 0 : 10};
     for (auto& one : queue.take_if(goes)) {
       one.time = epoch.start;
@@ -555,12 +556,17 @@ class Model {
     for (RunTime time = slot.end; time <= point_of_no_return(slot, index_of(gateway), turn, leaves);
          time = sky_->at(time).end) {
       if (sky_->at(time).slot->find_link(event.node, next) != kNoSuchLink) continue;
-      event.time = event.node == gateway ? std::max(time, enters + std::chrono::milliseconds{10})
-                                         : std::max(enters, time_to_pass_on(network_.scenario(), time, turn));
+      const auto passed_on = [&](reference::Links& sky) {
+        return std::max(
+            {time, enters, time_to_pass_on(network_, *sky.at(time).slot, event.node, gateway, turn)});
+      };
+      event.time =
+          event.node == gateway ? std::max(time, enters + std::chrono::milliseconds{10}) : passed_on(*sky_);
       if (sky_->is_cut(slot, event.node, next, time) || lost <= std::min(event.time, leaves) ||
           sky_->network().calendar().is_down(event.node, network_.epoch_at(slot.end),
                                              network_.epoch_at(std::min(event.time, leaves))))
         return false;
+      if (event.node != gateway) event.time = passed_on(skies_.known_at(time));
       events_.push(event);
       return true;
     }
