@@ -6,10 +6,12 @@
 
 **Cause.** [A new mirror](outside-mirrors-never-come-back.md) was sent at 3 MiB/s or more, whatever the network carried. The link's counters showed it taking 2.2 of 2.5 MB/s, behind a standing queue of 30 to 57 kB. The run's own streams got the rest.
 
-**Fix.** What the part grows by goes at once, as to any mirror. What was missed goes a slice at a time, and backs off when the holder's echo shows a queue, as applications' output does. In one run of each on a loaded machine, the worst lateness fell from 7.4 s to 0.1 s.
+**Fix.** What the part grows by goes at once, as to any mirror. What was missed goes 8 KiB at a time, each once the holder has echoed the last. For a distant holder a slice is longer, for 3 MiB/s.
+
+**Failed try.** Backing off at a queue, as applications' output does, [starved the mirror](remade-mirror-starves-on-a-busy-link.md).
 
 **A wrong test.** The first restarted the holder 40 s into a run whose own traffic fills the link from about 30 s on, and timed its packets. It so measured the run and the machine too. The present one reads the link's queue, which only the mirror uses.
 
-**Cost.** A new mirror gains 8 KiB a round trip at most, so a distant holder catches up more slowly. The echo is new in protocol 11.
+**Cost.** A packet can wait for one slice, which is 3 ms at 20 Mbit/s. The echo is new in protocol 11.
 
 **Test.** `tests/system/test_new_mirror_on_a_slow_network.py`.

@@ -14,8 +14,18 @@ constexpr char kAside = '/';
 // Those of a file's first 4 KiB, and of its first MiB.
 constexpr size_t kHeadersSamples = 306, kShortFilesSamples = 663;
 
+uint64_t sample_after(uint64_t offset) { return offset + 1 + offset / 64; }
+
+void patch_samples(MirroredFile& file, const FilePatch& patch) {
+  for (uint64_t at = 0, offset = 0; at < file.samples.size() && offset < patch.offset + patch.bytes.size();
+       ++at) {
+    if (offset >= patch.offset) file.samples[at] = patch.bytes[offset - patch.offset];
+    offset = sample_after(offset);
+  }
+}
+
 void add_samples(MirroredFile& file, std::string_view bytes) {
-  for (; file.next_sample < file.bytes + bytes.size(); file.next_sample += 1 + file.next_sample / 64)
+  for (; file.next_sample < file.bytes + bytes.size(); file.next_sample = sample_after(file.next_sample))
     file.samples += bytes[file.next_sample - file.bytes];
 }
 
@@ -42,6 +52,11 @@ bool lacks_version(const MirroredFile& file, const MirroredFile& other) {
          (file.is_mixed || !goes_on_from(file, other));
 }
 
+bool may_begin(const MirroredFile& file, const MirroredFile& other) {
+  return is_a_version(other) && !file.has_arrived && file.bytes < other.bytes &&
+         other.bytes <= file.host_bytes && other.samples.starts_with(file.samples);
+}
+
 void MirrorIndex::take(const Record& record) {
   ++records_;
   weight_ += kRecordWeight;
@@ -61,6 +76,7 @@ void MirrorIndex::take(const Record& record) {
   const auto take_patch = [&](const FilePatch& patch) {
     weight_ += patch.path.size() + patch.bytes.size();
     MirroredFile& file = entry(patch.path);
+    patch_samples(file, patch);
     if (file.patches.insert_or_assign(patch.offset, records_).second)
       weigh(patch.path, file, kRecordWeight + patch.path.size() + patch.bytes.size());
   };
@@ -116,6 +132,10 @@ void MirrorIndex::spread_mixture(const std::string& database) {
 
 bool MirrorIndex::supersedes(const MirrorIndex& earlier) const {
   if (look_.number == 0 || look_.number < earlier.look_.number) return false;
+  for (const auto& own : files_) {
+    const auto is_begun = [&](const auto& other) { return may_begin(own.second, other.second); };
+    if (is_lacking(own.second) && std::ranges::any_of(earlier.files_, is_begun)) return false;
+  }
   return std::ranges::all_of(earlier.files_, [&](const auto& each) {
     const auto& [path, other] = each;
     const auto found = files_.find(path);

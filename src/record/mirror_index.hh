@@ -35,6 +35,8 @@ bool is_lacking(const MirroredFile& file);
 // Whether `other`, a copy of the same path in another mirror, is a whole version, and `file` has nothing to
 // put in its place.
 bool lacks_version(const MirroredFile& file, const MirroredFile& other);
+// Whether `file` has yet to arrive, and may be the whole version `other` under a new name.
+bool may_begin(const MirroredFile& file, const MirroredFile& other);
 
 // What a FileTail's part comes to: its files, without their bytes. A new version may take many turns to
 // arrive, so the one that it replaces is set aside, under a name of its own, until it has.

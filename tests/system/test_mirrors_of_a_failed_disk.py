@@ -1,6 +1,5 @@
 """A host whose disk has failed goes on, and takes nothing away from its mirrors."""
 
-import os
 import signal
 import subprocess
 

@@ -21,9 +21,20 @@ while not os.path.exists(sys.argv[1]):
     sender.sendto(os.urandom(1400), (to, 9000))
     time.sleep(0.001)
 """
+# Its socket's buffer keeps a standing queue, and overflows none.
+CROWD = """
+import socket
+sender = socket.socket(type=socket.SOCK_DGRAM)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 30_000)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+sender.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth0")
+while True:
+    sender.sendto(bytes(1400), ("255.255.255.255", 9))
+"""
 
 
-def test_a_new_mirror_leaves_no_queue_for_packets_to_wait_in(skein, machines):
+@pytest.mark.parametrize("is_crowded", [False, True])
+def test_a_new_mirror_makes_no_queue_and_starves_in_none(skein, machines, is_crowded):
     lab, enough = machines(2), skein.folder / "enough"
     lab.start()
 
@@ -39,6 +50,8 @@ def test_a_new_mirror_leaves_no_queue_for_packets_to_wait_in(skein, machines):
     enough.touch()
     lab.kill(["h1"])
     tc("qdisc add dev eth0 root tbf rate 20mbit burst 20k latency 100ms")
+    if is_crowded:
+        skein.spawn([*lab.network.on("h0"), sys.executable, "-c", CROWD], "crowd")
     queued = []
 
     def has_caught_up():
@@ -47,7 +60,7 @@ def test_a_new_mirror_leaves_no_queue_for_packets_to_wait_in(skein, machines):
         return mirrored > MISSED
 
     with ThreadPoolExecutor() as pool:
-        watching = pool.submit(wait_until, has_caught_up, "the new mirror", timeout=240)
+        watching = pool.submit(wait_until, has_caught_up, "the new mirror", timeout=100)
         lab.start(["h1"])
         watching.result()
-    assert statistics.median(queued) < 12_500  # That is 5 ms.
+    assert is_crowded or statistics.median(queued) < 12_500  # That is 5 ms.

@@ -13,6 +13,9 @@ namespace {
 constexpr Nanos kFirstRenewal = std::chrono::milliseconds{50}, kBetweenRenewals = std::chrono::seconds{1};
 // The end of a run may have to wait this long.
 constexpr Nanos kHolderAnswersWithin = std::chrono::milliseconds{500};
+// One slice of what a new mirror has missed is under way at a time, so no packet waits behind more. It is
+// longer only where the network itself holds more. It never shrinks for a queue, which may be another's.
+constexpr double kLeastResentSlice = 8 << 10, kResentOverDistance = 3 << 20;  // The second is for a second.
 // However fast the network, a new mirror gains on the part by 32 MiB a second at most.
 constexpr Nanos kBetweenResentSlices = std::chrono::microseconds{250};
 
@@ -125,11 +128,11 @@ void OwnMirrors::send_from_the_start(HostId number, const std::stop_token& stop)
   }
 }
 
-// As much as the part grows by goes at once, as to any mirror. The rest yields to the packets.
+// As much as the part grows by goes at once, as to any mirror.
 bool OwnMirrors::send_from_disk(HostId number, uint64_t& sent, const std::stop_token& stop) {
   MirrorFeed& feed = peers_.mirror_feed();
-  OutputPace pace;
-  uint64_t to_skip = sent, matched = appended_, allowed = pace.slice();
+  Nanos quickest = Nanos::max();
+  uint64_t to_skip = sent, matched = appended_, allowed = 1;
   bool has_joined = false;
   spool_.read_back([&](std::string_view block) {
     const size_t skipped = std::min<uint64_t>(to_skip, block.size());
@@ -143,9 +146,12 @@ bool OwnMirrors::send_from_disk(HostId number, uint64_t& sent, const std::stop_t
       if (allowed > 0) continue;
       const std::optional<Nanos> trip = feed.round_trip(number, stop);
       if (!trip) return false;
-      rest_for(std::max(pace.rest_after(*trip), kBetweenResentSlices - *trip), stop);
+      rest_for(kBetweenResentSlices - *trip, stop);
+      quickest = std::min(quickest, *trip);
       const uint64_t before = std::exchange(matched, appended_);
-      allowed = pace.slice() + (matched - before);
+      allowed =
+          static_cast<uint64_t>(std::max(kLeastResentSlice, kResentOverDistance * to_seconds(quickest))) +
+          (matched - before);
     }
     has_joined = join(number, sent);
     return !has_joined && !stop.stop_requested();

@@ -13,12 +13,11 @@ namespace {
 class SupersededMirrors : public testing::Test {
  protected:
   // It has so much of a file of five bytes. A greater number is a later mirror's.
-  void put_output(unsigned number, const std::string& bytes) {
+  void put_output(unsigned number, const std::string& bytes, const std::string& path = "w/state") {
     BlockEncoder encoder;
     encoder.add(PartStart{});
-    encoder.add(FilePiece{"w/state", 0, bytes});
-    encoder.add(
-        FileState{"w/state", 5, bytes.size() == 5 ? FileState::Copy::kWhole : FileState::Copy::kBehind});
+    encoder.add(FilePiece{path, 0, bytes});
+    encoder.add(FileState{path, 5, bytes.size() == 5 ? FileState::Copy::kWhole : FileState::Copy::kBehind});
     encoder.add(FilesLook{number});
     store_.put({"run", output_name(HostId{0}, static_cast<HostId>(number), 1)}, encoder.seal());
   }
@@ -50,6 +49,14 @@ TEST_F(SupersededMirrors, OutputStaysUntilALaterMirrorHasCaughtUpWithIt) {
   EXPECT_THAT(left(), testing::ElementsAre("output-0-on-3-1", "output-0-on-5-1", "output-0-on-6-1"));
   put_output(7, "newer");
   EXPECT_THAT(left(), testing::ElementsAre("output-0-on-7-1"));
+}
+
+TEST_F(SupersededMirrors, AWholeFileStaysUntilItHasArrivedUnderItsNewName) {
+  put_output(3, "whole");
+  put_output(4, "wh", "w/renamed");
+  EXPECT_EQ(left().size(), 2);
+  put_output(5, "whole", "w/renamed");
+  EXPECT_THAT(left(), testing::ElementsAre("output-0-on-5-1"));
 }
 
 TEST_F(SupersededMirrors, NoneGoesOnceTheRunHasAResult) {

@@ -168,6 +168,18 @@ TEST_F(MirroredFiles, AFileOfNoOneInstantIsKeptApartWithItsDatabase) {
               Contains("apps/a+mirror-mixed/deep/pages,h1,beside,1000000000,behind,2,2"));
 }
 
+TEST_F(MirroredFiles, AFileThatWasRenamedBeforeItsMirrorWasMadeAgainStaysWhole) {
+  in_mirror(6000, {{"a/old", "12345"}, {"b/old", "12345"}, {"c/removed", "12345"}});
+  is_remade_ = true;
+  in_mirror(12000, {{"a/new", "12"}, {"b/new", ""}, {"c/other", "xy"}},
+            {{"a/new", 5}, {"b/new", 5}, {"c/other", 5}});
+  EXPECT_EQ(merged(), (Files{{"a/old", "12345"},
+                             {"a+mirror/new", "12"},
+                             {"b/new", ""},
+                             {"b+mirror/old", "12345"},
+                             {"c/other", "xy"}}));
+}
+
 TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
   in_mirror(11900, {{"a/big", "12345"}});
   in_mirror(12000, {{"a/big", "12"}}, {{"a/big", 5}});
