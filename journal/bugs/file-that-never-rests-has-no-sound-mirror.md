@@ -11,6 +11,8 @@ So the sender notes whether it has seen all that it sent in the file at one time
 
 A recording that changes only in its first or last page keeps its name, since a crash too leaves such a header behind or ahead.
 
+**Failed try.** The rest of a file that is held in memory was at first trusted by its time. On crowded cores the test then got pages of three counts under the file's own name. That is now read twice too.
+
 **Cost.** A file that is sent from its start is read twice. A sound copy that was never confirmed can be set apart too.
 
 **Test.** `test_a_file_that_never_rests_keeps_its_name_only_if_it_is_of_one_instant` in `tests/system/test_mirrored_output.py`, `FileTailTest.AFileThatChangesUnseenBetweenItsPiecesIsCalledMixedUntilItRests` and `MirroredFiles.AFileOfNoOneInstantIsKeptApartWithItsDatabase`.

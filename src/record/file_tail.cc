@@ -279,6 +279,14 @@ void FileTail::hold_rest(Followed& known, const FileDescriptor& file) const {
   if (all > kMostHeld) return;
   std::string bytes = read_stretch(file, known.sent, rest);
   if (bytes.size() < rest || version_now(file) != known.version) return;
+  // Only a second reading shows a store through a mapping.
+  for (size_t page = 0; page < known.digests.size(); ++page) {
+    if (known.changed_page(file, page)) return;
+  }
+  for (size_t at = 0; at < rest; at += kCheapToResend) {
+    const std::string_view some = std::string_view(bytes).substr(at, kCheapToResend);
+    if (read_stretch(file, known.sent + at, some.size()) != some) return;
+  }
   known.held = std::move(bytes);
   known.is_proven = true;
 }
