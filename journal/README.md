@@ -251,6 +251,7 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Copies by disk](copies-by-disk.md)
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes-of-0.5.1.md)
 - [Following the cluster file](following-the-cluster-file.md)
+- [Three leads on queues](leads-on-queues.md)
 - [Mirrors of one instant](mirrors-of-one-instant.md)
 - [Scenario format 8 has refusals, and no rules](scenario-format-8.md)
 - [Superseded mirrors](superseded-mirrors.md)

@@ -65,3 +65,4 @@ Half of the finds in the fixes were caused by them. Five finds had one cause, wh
 - After a restore of 1,246 runs, `up` was still copying at 150 s.
 - Near one run's end, `status` showed the larger side as down.
 - A trace's uplink rate of 0 hides the hole that follows in its downlink too.
+- Beside a load of over 100, the emulated guest of `test_stock_kernel.py` fell 5 s behind with no traffic: empty windows alone keep its worker over half busy. `test_a_pause_near_the_limit_is_either_late_or_a_loss[2.3]` failed once under load too.

@@ -6,9 +6,15 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
+- [Two holders that died in a one-host run can write another result for it](two-stale-holders-write-another-result.md)
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
-- [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
+- [Some packets that nobody on a LAN receives are `delivered`](delivered-to-nobody-on-a-lan.md)
+- [A host that is started by hand brings another cluster's removals](hand-started-host-brings-its-removals.md)
+- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
+- [A table whose every row has an unquoted comma is misread](every-row-shifted-is-misread.md)
+- [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
 - [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
+- [A host that has given all its work away can still stop the run](relieved-host-stops-the-run.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
@@ -165,6 +171,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [One firewalled stream lost a host](firewalled-stream-loses-a-host.md)
+- [A log's first unanswered pings made no outage beside a rate](first-unanswered-pings-beside-a-rate-vanish.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
@@ -186,6 +193,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lost host's viewers lost their stalls](host-loss-forgets-video-stalls.md)
 - [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
 - [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
+- [A host that moved between two clusters took each one's removals to the other](host-moved-between-halves-destroys-both.md)
 - [A running host whose store had gone could not be taken out of the file](host-whose-store-is-gone-cannot-be-dropped.md)
 - [A host whose disk had turned read-only could not be taken out of the file](host-with-failed-disk-cannot-be-dropped.md)
 - [A host whose disk gave I/O errors could not be dropped](host-with-io-errors-cannot-be-dropped.md)
@@ -201,6 +209,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Hosts that were killed with unread bytes left only a draft](killed-hosts-leave-a-draft.md)
 - [A LAN went on sending to a device's old hardware address](lan-keeps-an-old-hardware-address.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
+- [A few large flows drew one path among the balancer's shares](large-flows-draw-one-share.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [A server's last notice was missing after a cut](last-notice-missing-after-a-partial-cut.md)
 - [On a cluster, `last` still passed over a run whose disk had turned read-only](last-passes-over-unsealed-run-on-a-cluster.md)
@@ -212,6 +221,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Rounding could merge a live change with another](live-change-rounded-into-another.md)
 - [A live event on a whole epoch was told to give a multiple of the epoch](live-event-at-a-held-end.md)
 - [Rounding could merge a live event with a planned one](live-event-merges-with-planned-one.md)
+- [A live fade differed from a planned one if it made a queue last over 60 s](live-fade-past-a-minutes-queue.md)
 - [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of a satellite's rate turned an antenna that had a queue](live-rate-turns-a-queued-antenna.md)
@@ -233,6 +243,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
+- [A link that dropped only large packets hung the run's end](lost-large-packets-hang-the-end.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
 - [The report's map clipped long names](map-clips-long-names.md)
@@ -280,6 +291,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets overtook others on a link that was down as its delay ended](overtaking-after-a-short-down.md)
 - [A link that a controller may cut forgot its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
+- [Before a trace's first delay, ground links and `links.csv` lacked the link's own](own-delay-before-a-trace-is-still-missing.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
 - [Two of the pages' keys could not be read](pages-keys-unreadable.md)
@@ -288,6 +300,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Both sides of a partition counted the same users](partition-counts-users-twice.md)
 - [Both sides of a partition added to `buckets.csv`, `nodes.csv` and `seconds.csv`](partition-doubles-buckets-and-nodes.md)
 - [A cut-off host's links had twice their rate](partition-doubles-link-loads.md)
+- [After a cut, `synthetic.skipped` counted births twice](partition-overcounts-skipped.md)
 - [The summary had a cut-off host's handovers](partition-summary-has-other-sides-handovers.md)
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
@@ -306,7 +319,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A real Reno flow lost to background users](real-reno-loses-to-users.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
 - [A deserted run got no result once its last host had been replaced](rebuilt-cluster-strands-a-deserted-run.md)
+- [A new mirror hardly caught up on a busy link](remade-mirror-starves-on-a-busy-link.md)
 - [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
+- [A new mirror's beginning of a renamed file displaced the whole one](renamed-file-lost-to-remade-mirror.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
 - [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
@@ -363,6 +378,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
 - [The halves of a split cluster were taken for one](split-with-same-file-name-destroys-results.md)
+- [A holder that died in a one-host run wrote another result for it](stale-mirror-writes-another-result.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
 - [A stall in the set-up ended a run of several hosts](stall-in-set-up-ends-the-run.md)
 - [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
@@ -379,7 +395,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
-- [A sweep's run could miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
 - [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
 - [A takeover passed on no removals if any host had moved on](takeover-drops-tombstones.md)
@@ -395,9 +410,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
 - [A list of two numbers was read as one with decimals](tshark-lists-read-as-decimals.md)
+- [A turned antenna's queue was passed on at the scenario's rates](turned-antenna-ignores-events-rates.md)
 - [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [Unanswered pings beside a rate made no outage](unanswered-pings-beside-a-rate-vanish.md)
+- [A varied rate was accepted under a trace that starts at 1 ms](undone-rate-accepted-if-trace-starts-after-zero.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
 - [Traffic with no satellite vanished after a host's loss](unlinked-traffic-vanishes-after-loss.md)
 - [An unquoted comma moved a row's values by one column](unquoted-comma-shifts-measure.md)
@@ -420,3 +437,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Varying a default did nothing if every endpoint had its own](varied-default-that-nothing-takes.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)
 - [Varying a loss did nothing under a trace](varied-loss-undone-by-a-trace.md)
+- [Rows with a rate of 0 made every gap between pings an outage](zero-rate-rows-make-every-ping-gap-an-outage.md)
