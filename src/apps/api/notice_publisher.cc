@@ -109,6 +109,7 @@ void NoticePublisher::follow_changes(uint32_t newest, RunTime settled) {
 }
 
 void NoticePublisher::forget_from(RunTime time) {
+  reread_from_ = time;
   reread_until_ = std::max(reread_until_, std::exchange(read_until_, time));
   std::erase_if(agenda_, [&](const auto& entry) {
     const auto& [step, item] = entry.second;
@@ -159,7 +160,7 @@ bool NoticePublisher::read_next_epoch(RunTime now) {
   for (NoticePlan& forecast : forecasts) {
     // A warning cannot be due before the change that brings it about was made, and is due once that is known.
     if (read_until_ < reread_until_) {
-      const RunTime made = std::min(now, known_at(setup_.network, *epoch));
+      const RunTime made = std::min(now, std::max(reread_from_, known_at(setup_.network, *epoch)));
       forecast.warn_at = std::clamp(made, forecast.warn_at, forecast.change.at);
     }
     schedule(forecast);

@@ -89,6 +89,7 @@ class NoticePublisher {
   RunTime passed_{};  // The cursor has moved to this.
   int64_t start_unix_ns_ = 0;
   RunTime read_until_{};
+  RunTime reread_from_{};   // The first time that the last change displaced.
   RunTime reread_until_{};  // How far it had read before the last change.
   std::vector<Forecaster> forecasters_;
   std::deque<Unsettled> unsettled_;

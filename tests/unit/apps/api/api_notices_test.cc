@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 #include <set>
+#include <thread>
 
 #include "apps/api/api_rig.hh"
 #include "apps/api/notice_publisher.hh"
@@ -257,6 +258,30 @@ TEST(Notices, AChangesWarningIsDueOnceThatIsKnownHoweverLateItIsSent) {
   rig.time = RunTime{1900ms};
   board.advance();
   EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3100ms, 1500ms, 1900ms)));
+}
+
+TEST(Notices, APlanThatASecondChangeAltersIsDueOnceThatIsKnown) {
+  ApiRig rig(R"(notices.lead = "2 s")");
+  Timeline timeline{rig.network, {}};
+  EpochCursor builder{timeline};
+  NoticePublisher board({rig.network, timeline, rig, rig}, {kA}, [](EndpointId, std::string_view) {});
+  ChangeReader reader(rig.network.scenario());
+  const auto change = [&](unsigned epoch, const ChangeRequest& request) {
+    const RunTime known{epoch * 100ms};
+    builder.at(known - 100ms);
+    builder.links_at(RunTime{5s});
+    while (rig.now() < known - 250ms) rig.time = board.advance();
+    EXPECT_EQ(timeline.hold(epoch), epoch);
+    timeline.release(reader.read(request, known).events);
+    builder.at(known);
+    builder.links_at(RunTime{5s});
+    rig.time = known;
+    while (board.advance() <= known + 1ms) std::this_thread::yield();  // Until it has read all again.
+  };
+  change(15, {"skein event", {"node=a", "down=true", "at=1700ms", "until=3s"}});
+  change(25, {"skein event", {"node=a", "delay=20ms"}});
+  EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3s, 1500ms, 1500ms)));
+  EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3s, 2500ms, 2500ms)));
 }
 
 }  // namespace
