@@ -25,9 +25,11 @@ void Ledger::apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited
   const auto has_applied = [&](const Page& page) { return page.epochs_applied > number; };
   if (!std::all_of(pages_.begin(), pages_.end(), has_applied)) return;
   if (!epochs_recorded_.compare_exchange_strong(number, number + 1)) return;
+  // A skipping clock gives the epoch's start, which a host that was behind has passed already.
+  last_applied_ = std::max(last_applied_, now);
   const Slot& slot = *epoch.slot;
   const bool starts_slot = epoch.start == slot.start;
-  recorder_.write(AppliedEpoch{epoch.id, epoch.start, now, epoch.digest, waited_.exchange(false),
+  recorder_.write(AppliedEpoch{epoch.id, epoch.start, last_applied_, epoch.digest, waited_.exchange(false),
                                starts_slot ? slot.handovers : 0, starts_slot ? slot.cross_host_handovers : 0,
                                is_after_end, slot.unplaced});
 }

@@ -47,6 +47,8 @@ class Ledger {
   Marks reported_;
   Recorder& recorder_;
   std::atomic<uint32_t> epochs_recorded_{0};
+  // Needs no lock: no epoch is recorded until the worker that recorded the last has applied it too.
+  RunTime last_applied_ = RunTime::min();
   std::atomic<uint64_t> births_waits_{0};
   std::atomic<bool> waited_{false};
 };
