@@ -152,6 +152,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
 - [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
 - [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
+- [Epochs' times went back in a long drain](epoch-times-go-back-in-a-long-drain.md)
 - [An `error` after a warning was missed](error-after-a-line-that-is-no-json.md)
 - [An `error` that was appended to a cut line was missed](error-after-unclosed-bracket-missed.md)
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
@@ -353,6 +354,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
 - [A second cluster still took the first one's data folders](second-cluster-takes-folders-by-stale-note.md)
 - [A host's death stopped the run as behind](second-hand-wait-stops-the-run.md)
+- [A second live event made a notice late](second-live-event-makes-notice-late.md)
 - [Offline, `seconds.csv` put real packets in the wrong seconds](seconds-table-misdates-real-packets.md)
 - [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
 - [Packets to a server still overtook others if its delay fell twice](server-link-reorders-after-two-falls.md)
