@@ -10,8 +10,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
 - [Some packets that nobody on a LAN receives are `delivered`](delivered-to-nobody-on-a-lan.md)
 - [A host that is started by hand brings another cluster's removals](hand-started-host-brings-its-removals.md)
+- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A table whose every row has an unquoted comma is misread](every-row-shifted-is-misread.md)
+- [A traced link's queue depends on the run's `duration`](traced-queue-depends-on-duration.md)
+- [A variable that fills only an overridden setting can be varied](idle-variable-can-be-varied.md)
+- [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
 - [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
 - [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
 - [A host that has given all its work away can still stop the run](relieved-host-stops-the-run.md)
@@ -170,7 +174,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A failed row was missed if its only number followed a `#`](failure-row-starting-with-hash-missed.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
-- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [One firewalled stream lost a host](firewalled-stream-loses-a-host.md)
 - [A log's first unanswered pings made no outage beside a rate](first-unanswered-pings-beside-a-rate-vanish.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)

@@ -16,3 +16,5 @@ A recording that changes only in its first or last page keeps its name, since a 
 **Cost.** A file that is sent from its start is read twice. A sound copy that was never confirmed can be set apart too.
 
 **Test.** `test_a_file_that_never_rests_keeps_its_name_only_if_it_is_of_one_instant` in `tests/system/test_mirrored_output.py`, `FileTailTest.AFileThatChangesUnseenBetweenItsPiecesIsCalledMixedUntilItRests` and `MirroredFiles.AFileOfNoOneInstantIsKeptApartWithItsDatabase`.
+
+**Still open.** No sound copy survives the disk. `tests/open_bugs/test_restless_files.py` shows that, and is expected to fail.
