@@ -40,4 +40,5 @@ def is_very_far(lab, name):
 @open_bug("relief-excuses-thirty-seconds", is_steady=False)
 def test_a_run_stops_at_five_seconds_behind_though_a_slow_host_is_to_be_relieved(skein, machines):
     """At a tenth of the clock's pace, it would be 9 s behind by the time of the move."""
-    assert run_through(skein, machines, is_very_far, "h2", 10).summary["stopped"]["reason"] == "behind"
+    stopped = run_through(skein, machines, is_very_far, "h2", 10).summary["stopped"]
+    assert stopped and stopped["reason"] == "behind"
