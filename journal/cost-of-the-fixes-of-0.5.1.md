@@ -54,3 +54,12 @@ Halyard's median is 10% higher, which is within the spread. Real packets were no
 | `tcp-64` at scale 1, in thousands of packets a second | 68 (63 to 76) | 60 (59 to 61) |
 
 The offline ranges overlap. The real load overloads its one thread, which carried 12% fewer packets. That was not traced to a fix.
+
+That loss did not repeat. 004af504 and e2963478, which also has the later fixes to antennas' rates, the balancer and path MTU, ran in turns five times each. The guest waited for under 0.3 s. Both builds' figures drift together from turn to turn, by more than they differ, so three turns had been too few.
+
+| load | 004af504 | e2963478 |
+|---|---|---|
+| Halyard at scale 2.5 | 6.85 (5.88 to 7.53) | 6.80 (6.29 to 7.59) |
+| Halyard at scale 1, on three hosts | 5.81 (4.67 to 6.07) | 5.28 (4.62 to 6.07) |
+| 400,000 web users | 4.04 (3.66 to 4.53) | 4.17 (3.66 to 4.35) |
+| `tcp-64` at scale 1, in thousands of packets a second | 66 (60 to 72) | 63 (58 to 71) |
