@@ -20,7 +20,7 @@ Only the last option is in skein. Two others were [tried later](#a-file-in-place
 The filter passes only `FIONBIO`, and `F_SETFL` with `O_NONBLOCK`, on descriptors 1 and 2. Init tells the pipe by its inode, and borrows nothing, so it needs no right to trace. The relay is unchanged, and so is what it does on a full disk.
 
 **Cost.** Such a request waits for init, and a signal whose handler lacks `SA_RESTART` can make it fail with `EINTR`, as [a choice of congestion control could](bugs/congestion-control-on-routes.md#a-choice-of-congestion-control-can-fail-with-eintr). libuv tries again, and programs ask once.
-Applications [cannot install a seccomp notifier of their own](bugs/programs-can-tell-the-notifier.md). A program that sets the flag with `FIONBIO` [through a copy of the descriptor](bugs/output-dropped-past-the-notifier.md) gets the non-blocking pipe that it asked for.
+Applications [cannot install a seccomp notifier of their own](bugs/programs-can-tell-the-notifier.md). A program that sets the flag with `FIONBIO` [through a copy of the descriptor](bugs/output-dropped-past-the-notifier.md) gets the non-blocking pipe that it asked for, for up to 0.1 s.
 Before Linux 5.7, or under a container manager that already listens through seccomp, the kernel refuses a notifier. At first output was then dropped, with a warning. Now the same filter answers by itself there, so output is whole, a program's own pipe or socket on descriptor 1 or 2 blocks too, and the result says so.
 
 **Tests.** In `tests/system/test_standard_streams.py` and `test_exec_output.py`, a program writes 5 MB to each stream with one non-blocking call.

@@ -13,7 +13,18 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 **Fix.** None yet for `FIONBIO`, which Python and Node.js use. Redirecting to a file in `$SKEIN_OUT` avoids it.
 
 It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark, and a call that gives `O_NONBLOCK` alone shows none.
-At first the mark was missed after GNU make, which adds `O_APPEND`. A program that gives its output's flags to a socket, with `O_NONBLOCK`, now leaves that socket blocking. No stock program was seen to.
+At first the mark was missed after GNU make, which adds `O_APPEND`. The mark then [kept a socket blocking](socket-with-outputs-flags-blocks.md).
+
+For `FIONBIO` the window is now short. The relay holds the application's own end of the pipe until its shell ends, and clears the flag before each read and every 0.1 s. So only a write that follows the request at once can be cut.
+If the relay finds the pipe full and non-blocking, and nothing more is ever written, the run is `degraded`. A program that heeds a refusal writes again, so it is not blamed.
+
+| Node.js writes 2 MB to descriptor 3 and exits, 20 times each | whole | cut, and `degraded` | cut in silence |
+|---|---|---|---|
+| 0.3 s after it opens the stream | 20 | 0 | 0 |
+| At once | 11 | 8 | 1 |
+
+The likely cause of the silent one is that Node.js puts the flag back as it exits, before the relay has looked. Later output hides a cut too. The relay does not see the flag of a pipe that was opened by name, or of a guest of `skein exec`.
+It lets go of these ends if it nears its limit on open files, which was worked out without them.
 
 Reporting every descriptor was built, and taken out again. It kept all of 5 MB that was written through a copy. But the filter cannot tell a pipe from a socket, so each `settimeout` of Python's then waited for init:
 
@@ -33,8 +44,9 @@ The time could be paid, but not the errors. Linux never gives one there, so corr
 | The relay holds the pipe's lock in a `splice`, and clears the flag before it lets a writer in | Nothing tells it that a writer waits, so every write would wait for a timer |
 | Report `dup`, and give a socket with a huge buffer as the copy | It moves `EINTR` to every shell's redirection, `/dev/fd/3` cannot be opened, and the two streams lose their order |
 | Pipes of 1 MiB as well | A user's pipes share `fs.pipe-user-pages-soft`. At 49,152 pages, 192 such pipes used it up, and that user's later pipes had 8 KiB. At the usual 16,384 pages, 32 applications would do that to every program of the user |
-| The relay looks at the flag, and warns | A program may put the flag back as it exits, so the look can come too late |
+| A socket with a huge buffer, and `/dev/stdout` as a link that FUSE resolves for each process | `/proc/self/fd/1` still cannot be opened, and containers lack `/dev/fuse` |
+| The filter ignores a request that puts the flag back | The next program could then have a write refused |
 
 A plain file and a FUSE file were [both tried](../output-that-does-not-block.md#a-file-in-place-of-the-pipe), and each broke more than it cured.
 
-**Test.** The first in `tests/open_bugs/test_output_notifier.py`. For `fcntl`, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted` in `tests/system/test_standard_streams.py`.
+**Test.** The first in `tests/open_bugs/test_output_notifier.py`. For what is fixed, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted`, and `test_a_copy_that_was_made_non_blocking_soon_takes_any_write` and the two after it, in `tests/system/test_standard_streams.py`.

@@ -8,6 +8,7 @@
 Linux allows one notifier among a process's filters. Filters without one are not affected.
 
 **Fix.** None yet. A filter that answers by itself would cure both, but cannot tell skein's pipe from a daemon's socket on descriptor 1. [A file in place of the pipe](../output-that-does-not-block.md#a-file-in-place-of-the-pipe) needs no filter, but loses other output or breaks other programs.
-A request by `fcntl` is no longer interrupted, since the filter [knows skein's pipes by a flag](output-dropped-past-the-notifier.md) there and answers by itself. `FIONBIO` shows no flags.
+A request by `fcntl` for descriptor 1 or 2 is no longer interrupted, since the filter [knows skein's pipes by a flag](output-dropped-past-the-notifier.md) there and answers by itself. `FIONBIO` shows no flags, and one for a copy [must be told from one for a socket](socket-with-outputs-flags-blocks.md).
+Init cannot make way for a program's notifier by closing its own: every request that the filter reports would then fail with `ENOSYS`.
 
 **Tests.** The last two in `tests/open_bugs/test_output_notifier.py`.

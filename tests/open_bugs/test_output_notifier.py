@@ -5,7 +5,7 @@ import sys
 
 from marks import open_bug
 from support import hasty
-from test_standard_streams import run_until_ready
+from test_standard_streams import start, wait_for_files
 
 THROUGH_A_COPY = f"""
 import os
@@ -34,14 +34,17 @@ print("listening" if listener >= 0 else os.strerror(ctypes.get_errno()))
 
 
 def output_of(skein, command):
-    return run_until_ready(skein, {"app": f"{command}; touch app"}).app_output("app")
+    run = start(skein, {"app": f"{command}; touch app"})
+    wait_for_files(skein, "app")
+    skein("stop", expect=None)
+    return run.result(None).app_output("app")
 
 
 def python(program):
     return shlex.join([sys.executable, "-Sc", program])
 
 
-@open_bug("output-dropped-past-the-notifier")
+@open_bug("output-dropped-past-the-notifier", is_steady=False)
 def test_a_program_that_writes_through_a_copy_of_its_output_loses_nothing(skein):
     assert len(output_of(skein, python(THROUGH_A_COPY))) == hasty.SIZE
 

@@ -69,6 +69,52 @@ for copy in 3, os.dup(1):
     assert len(result.app_output("app")) == 2 * hasty.SIZE
 
 
+def test_a_socket_that_is_given_the_outputs_flags_stops_blocking(any_user):
+    program = """
+import fcntl, os, socket
+own = socket.socket(socket.AF_UNIX)
+fcntl.fcntl(own, fcntl.F_SETFL, fcntl.fcntl(1, fcntl.F_GETFL) | os.O_NONBLOCK)
+print(os.get_blocking(own.fileno()))
+"""
+    result = run_until_ready(any_user, {"app": shlex.join([sys.executable, "-Sc", program]) + "; touch app"})
+    assert result.app_output("app") == "False\n"
+
+
+def through_a_copy(steps):
+    program = f"import os, select, time\ncopy = os.dup(1)\nos.set_blocking(copy, False)\n{steps}"
+    return {"app": shlex.join([sys.executable, "-Sc", program]) + "; touch app"}
+
+
+def test_a_copy_that_was_made_non_blocking_soon_takes_any_write(any_user):
+    steps = f"""
+for _ in range(400):
+    os.get_blocking(copy) or time.sleep(0.05)
+os.write(copy, bytes({hasty.SIZE}))
+"""
+    assert len(run_until_ready(any_user, through_a_copy(steps)).app_output("app")) == hasty.SIZE
+
+
+def test_a_last_write_that_was_cut_short_is_reported(any_user):
+    run = start(any_user, through_a_copy(f"os.write(copy, bytes({hasty.SIZE}))"))
+    wait_for_files(any_user, "app")
+    any_user("stop", expect=None)
+    result = run.result(None)
+    is_reported = any("some output of app may be missing" in reason for reason in result.summary["reasons"])
+    assert is_reported == (len(result.app_output("app")) < hasty.SIZE)
+
+
+def test_a_program_that_finishes_a_write_that_was_cut_short_is_not_reported(skein):
+    steps = f"""
+left = {hasty.SIZE}
+while left:
+    select.select([], [copy], [])
+    left -= os.write(copy, bytes(left))
+"""
+    result = run_until_ready(skein, through_a_copy(steps))
+    assert len(result.app_output("app")) == hasty.SIZE
+    assert not any("output" in reason for reason in result.summary["reasons"])
+
+
 def test_a_program_that_is_not_dumpable_loses_nothing_and_keeps_its_own_pipes(any_user):
     """As one is whose file has a capability."""
     program = f"""
@@ -139,12 +185,13 @@ import os
 def after(descriptor, is_blocking):
     os.set_blocking(descriptor, is_blocking)
     return os.get_blocking(descriptor)
-seen = [after(os.dup(1), False), after(1, True), after(1, False)]
+os.set_blocking(os.dup(1), False)
+seen = [after(1, True), after(1, False)]
 os.dup2(os.pipe()[1], 2)
 print(*seen, after(2, False))
 """
     result = run_until_ready(any_user, {"own": shlex.join([sys.executable, "-Sc", program]) + "; touch own"})
-    assert result.app_output("own") == "False True True False\n"
+    assert result.app_output("own") == "True True False\n"
 
 
 def test_a_pipelines_output_is_kept_wherever_its_writer_holds_the_pipe(any_user):

@@ -275,6 +275,7 @@ std::vector<AppOutcome> Applications::stop(Nanos grace) {
     for (const UnwrittenLog& log : harm.unwritten)
       outcome.unwritten.push_back({log_name(*job.app, log.stream), log.offset, log.bytes});
     outcome.lost_output = {harm.lost_output, std::generic_category()};
+    outcome.may_be_cut = harm.may_be_cut;
   }
   return outcomes;
 }

@@ -38,6 +38,7 @@ struct AppOutcome {
   RunTime ended{};
   std::vector<FilePiece> unwritten;  // The ends of NAME.out and NAME.err, if the disk has refused them.
   std::error_code lost_output;       // The disk's error, if it refused more than that.
+  bool may_be_cut = false;           // As in Harm.
   bool status_counts = false;
   std::string cause;  // Why it failed, if its status was 0.
 

@@ -28,9 +28,9 @@ constexpr uint32_t place_of_argument(size_t number) {
 // knows a marked pipe under any number. What is opened by name differs, since it has O_LARGEFILE too.
 constexpr int kOutputMark = O_NOATIME;
 
-// A filter that ignores a request not to block that bears the mark, and gives `action` to any other for
-// descriptor 1 or 2.
-std::array<sock_filter, 23> filter_requests(uint32_t action) {
+// A filter for requests not to block. It ignores one that is for descriptor 1 or 2 and bears the mark. With
+// only one of those signs a request gets `action`, since a program can give its output's flags to a socket.
+std::array<sock_filter, 26> filter_requests(uint32_t action) {
   constexpr uint32_t kIoctl32 = 54, kFcntl32 = 55, kLongFcntl32 = 221;  // The same on x86 and ARM.
   return {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
@@ -39,23 +39,26 @@ std::array<sock_filter, 23> filter_requests(uint32_t action) {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kIoctl32, 5, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFcntl32, 6, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 16),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 19),
       // A 64-bit one.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 13),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 16),
       // ioctl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 7, 11),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 10, 14),
       // fcntl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 9),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 12),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(2)),
       BPF_STMT(BPF_ALU | BPF_AND | BPF_K, ~uint32_t{O_APPEND}),  // GNU make sets it on its output.
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, O_WRONLY | kOutputMark | O_NONBLOCK, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, O_WRONLY | kOutputMark | O_NONBLOCK, 0, 4),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDOUT_FILENO, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDERR_FILENO, 0, 5),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_NONBLOCK, 0, 4),
-      // Either has asked not to block.
+      // Either has asked not to block, without the mark.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDOUT_FILENO, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDERR_FILENO, 0, 1),

@@ -15,8 +15,8 @@ namespace skein {
 //
 // Seccomp reports each such request for descriptor 1 or 2 by a process that the constructing thread forks
 // later. That thread must make none itself. Where the kernel refuses to report, every such request is
-// ignored, whatever the descriptor leads to. A request by fcntl() is ignored for any copy of the descriptor
-// too, and waits for nobody.
+// ignored, whatever the descriptor leads to. A request by fcntl() is seen for any copy of the descriptor too.
+// One by FIONBIO is not: see OutputRelay.
 class BlockingOutput {
  public:
   BlockingOutput();

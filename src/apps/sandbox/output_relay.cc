@@ -1,11 +1,13 @@
 #include "apps/sandbox/output_relay.hh"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <array>
+#include <chrono>
 #include <csignal>
 #include <list>
 #include <span>
@@ -15,11 +17,18 @@
 namespace skein {
 namespace {
 
-constexpr int kRetryMs = 100;
+// Between tries of a disk that has refused, and between looks at the pipes' flags.
+constexpr std::chrono::milliseconds kInterval{100};
 // Of one stream. A full disk must not make a command wait, which would change what it sends.
 constexpr size_t kMostUnwritten = size_t{16} << 20;
 // A host that dies never reports a gap, so the file itself shows it.
 constexpr std::string_view kGapMark = "\nskein: output is missing here, because the disk refused it\n";
+
+size_t bytes_in(const FileDescriptor& pipe) {
+  int waiting = 0;
+  ioctl(pipe.get(), FIONREAD, &waiting);
+  return static_cast<size_t>(waiting);
+}
 
 class Copier {
  public:
@@ -37,10 +46,13 @@ class Copier {
     uint64_t launch = 0;
     int descriptor = 0;
     FileDescriptor pipe, file;
+    FileDescriptor inlet;   // The command's own end of the pipe, whose flags it shares. Optional.
     std::string unwritten;  // While the disk refuses.
     uint64_t written = 0;
     int error = 0;  // Of the last write that failed.
     bool has_gap = false;
+    uint64_t taken = 0;                     // From the pipe.
+    std::optional<uint64_t> may_refuse_at;  // The pipe was full and non-blocking after so many bytes.
   };
 
   int watch(int file, Stream* stream) const {
@@ -48,6 +60,9 @@ class Copier {
     return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, file, &event);
   }
   bool obey();
+  void add(Stream opened);
+  void release(std::optional<uint64_t> launch);
+  static void make_blocking(Stream& stream);
   void copy(Stream& stream);
   static bool write_out(Stream& stream);
 
@@ -59,9 +74,14 @@ class Copier {
 
 void Copier::serve() {
   std::array<epoll_event, 64> events{};
+  std::chrono::steady_clock::time_point next_look;
   while (true) {
     const int count =
-        epoll_wait(epoll_.get(), events.data(), events.size(), refused_.empty() ? -1 : kRetryMs);
+        epoll_wait(epoll_.get(), events.data(), events.size(), streams_.empty() ? -1 : kInterval.count());
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_look) {
+      std::ranges::for_each(streams_, make_blocking);
+      next_look = now + kInterval;
+    }
     std::erase_if(refused_, [](Stream* stream) { return write_out(*stream); });
     for (const epoll_event& event : std::span{events}.first(static_cast<size_t>(std::max(count, 0)))) {
       if (event.data.ptr != nullptr) {
@@ -80,17 +100,44 @@ bool Copier::obey() {
   const nlohmann::json& body = request->body;
   if (body.contains("cores")) {
     name_and_pin_thread("skein-output", body["cores"].get<Cores>());
-    return true;
+  } else if (body.contains("release")) {
+    release(body["release"].get<uint64_t>());
+  } else {
+    std::vector<FileDescriptor>& files = request->files;
+    add({body["launch"].get<uint64_t>(), body["descriptor"].get<int>(), std::move(files.at(0)),
+         std::move(files.at(1)), std::move(files.at(2))});
   }
-  Stream& stream =
-      streams_.emplace_back(Stream{body["launch"].get<uint64_t>(), body["descriptor"].get<int>(),
-                                   std::move(request->files.at(0)), std::move(request->files.at(1))});
+  return true;
+}
+
+void Copier::add(Stream opened) {
+  constexpr int kSpareFiles = 8;
+  Stream& stream = streams_.emplace_back(std::move(opened));
+  // A run is admitted by its pipes and files alone.
+  if (stream.inlet.get() + kSpareFiles > getdtablesize()) release(std::nullopt);
   if (watch(stream.pipe.get(), &stream) < 0) {
     stream.error = errno;
     stream.has_gap = true;
     stream.pipe = {};
   }
-  return true;
+}
+
+// Closes the inlets of one launch, or of all.
+void Copier::release(std::optional<uint64_t> launch) {
+  for (Stream& stream : streams_) {
+    if (launch && stream.launch != *launch) continue;
+    make_blocking(stream);
+    stream.inlet = {};
+  }
+}
+
+// Nobody else reads the pipe, so if it has refused a write since the last read, it is still full.
+void Copier::make_blocking(Stream& stream) {
+  if (!stream.inlet || (fcntl(stream.inlet.get(), F_GETFL) & O_NONBLOCK) == 0) return;
+  const int off = 0;
+  ioctl(stream.inlet.get(), FIONBIO, &off);
+  pollfd room{.fd = stream.inlet.get(), .events = POLLOUT};
+  if (poll(&room, 1, 0) == 0) stream.may_refuse_at = stream.taken + bytes_in(stream.pipe);
 }
 
 Harms Copier::finish() {
@@ -99,6 +146,8 @@ Harms Copier::finish() {
     if (stream.pipe) copy(stream);
     if (!write_out(stream))
       harms[stream.launch].unwritten.push_back({stream.descriptor, stream.written, stream.unwritten});
+    // A program that takes notice of a refusal writes again.
+    if (stream.may_refuse_at == stream.taken) harms[stream.launch].may_be_cut = true;
     if (stream.has_gap) harms[stream.launch].lost_output = stream.error;
   }
   return harms;
@@ -106,10 +155,10 @@ Harms Copier::finish() {
 
 // Takes all that the pipe holds. One that is ready and holds nothing has no writer left.
 void Copier::copy(Stream& stream) {
-  int waiting = 0;
-  ioctl(stream.pipe.get(), FIONREAD, &waiting);
-  std::string bytes(static_cast<size_t>(waiting), '\0');
-  const ssize_t count = waiting > 0 ? read(stream.pipe.get(), bytes.data(), bytes.size()) : 0;
+  make_blocking(stream);
+  std::string bytes(bytes_in(stream.pipe), '\0');
+  const ssize_t count = bytes.empty() ? 0 : read(stream.pipe.get(), bytes.data(), bytes.size());
+  stream.taken += static_cast<uint64_t>(std::max<ssize_t>(count, 0));
   if (count <= 0) {
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, stream.pipe.get(), nullptr);
     stream.pipe = {};
@@ -146,10 +195,17 @@ FileDescriptor OutputRelay::open(uint64_t launch, int descriptor, const FileDesc
   PipeEnds pipe = make_pipe();
   // So that a program which has dropped root may still open /dev/stdout.
   check_call(fchmod(pipe.write.get(), 0622), "share a command's output");
-  if (!channel_.send({{"launch", launch}, {"descriptor", descriptor}}, {pipe.read.get(), file.get()}))
+  if (!channel_.send({{"launch", launch}, {"descriptor", descriptor}},
+                     {pipe.read.get(), file.get(), pipe.write.get()}))
     throw_system_error("have a command's output copied");
   launches_.insert(launch);
   return std::move(pipe.write);
+}
+
+// Init must not wait for a slow disk. Without this message the pipes only stay open longer.
+void OutputRelay::release(uint64_t launch) {
+  pollfd room{.fd = channel_.fd(), .events = POLLOUT};
+  if (!harms_ && launches_.contains(launch) && poll(&room, 1, 0) > 0) channel_.send({{"release", launch}});
 }
 
 Harms OutputRelay::finish() {

@@ -10,8 +10,9 @@ namespace skein {
 
 // Copies what commands write to pipes into files. A command that held the file itself would empty it by
 // opening /dev/stdout. The copying is done by a process of its own, which outlasts the host, so that output
-// is kept up to the moment at which the host dies, and whose four descriptors for each command add to
-// nobody's.
+// is kept up to the moment at which the host dies, and whose descriptors for each command add to nobody's.
+//
+// That process also makes a pipe blocking again, soon after a request that BlockingOutput could not see.
 //
 // This is init's end of the channel to that process.
 class OutputRelay {
@@ -21,6 +22,8 @@ class OutputRelay {
   void keep_to(const Cores& cores);
   // Returns the end of a pipe that leads to `file`. Not after finish().
   FileDescriptor open(uint64_t launch, int descriptor, const FileDescriptor& file);
+  // The command has ended, so its pipes may close once those that it left behind have too.
+  void release(uint64_t launch);
   // Has what the pipes hold written, and stops. Returns what the files lack.
   Harms finish();
 

@@ -92,7 +92,8 @@ struct UnwrittenLog {
 struct Harm {
   bool killed = false;  // A process of it outlasted the grace.
   std::vector<UnwrittenLog> unwritten;
-  int lost_output = 0;  // The disk's errno, if it refused more than could be held.
+  int lost_output = 0;      // The disk's errno, if it refused more than could be held.
+  bool may_be_cut = false;  // Its last write filled a pipe that it had made non-blocking.
 };
 using Harms = std::map<uint64_t, Harm>;  // By the launch's number.
 

@@ -190,6 +190,7 @@ class Supervisor {
 
   void report_end(const Child& child, int status) {
     ends_.tell({child.number, {status, is_stopping(), Clock::now()}});
+    relay_.release(child.number);
   }
 
   Channel& channel_;

@@ -68,6 +68,11 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
       if (app.lost_output)
         writer.append(
             NotStored{fmt::format("some output of {} is missing: {}", app.name, app.lost_output.message())});
+      if (app.may_be_cut)
+        writer.append(
+            NotStored{fmt::format("some output of {} may be missing: it made its pipe non-blocking, filled "
+                                  "it, and wrote no more. Redirect it to a file in $SKEIN_OUT",
+                                  app.name)});
     }
     for (const std::string& endpoint : shard_->cut_cables())
       writer.append(NotStored{fmt::format(
