@@ -46,4 +46,4 @@ for satellites' links, for endpoints or for synthetic terminals, fails 10, 7 and
 
 A later check, by a model, reported that a trace which ends on a high rate gets a longer queue in a longer run. That is the first fix above: the last row holds to the run's end, and so counts in the mean. To leave it out would bring that bug back. The manual now says over what time the mean is taken. A queue in bytes or packets does not depend on it.
 
-A second reader did not accept this, so it is [an open bug](bugs/traced-queue-depends-on-duration.md).
+A second reader did not accept this, and format 10 has [a third rule](bugs/traced-queue-depends-on-duration.md).

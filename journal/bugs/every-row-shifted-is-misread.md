@@ -6,6 +6,8 @@
 
 **Cause.** [The check for shifted rows](unquoted-comma-shifts-measure.md) needs a row that differs. These bytes are also a sound table whose rows end with a comma.
 
-**Fix.** None yet. The only remedy is to refuse both, which would break tables that 0.5.0 reads rightly.
+**Fix.** Such a table is refused if its cells allow both readings. Either the same two cells of every wide row could be one number with a thousands separator, or a number other than 0 ends a row under a heading such as `error` or `note`. The first column is taken for a key or a time, so `1,512,` is read. Scenarios up to format 9 only warn.
 
-**Test.** `test_an_unquoted_comma_in_every_row_is_noticed`, which is expected to fail.
+Refusing every table whose rows end with a comma would break those that 0.5.0 reads rightly. So would refusing any two whole numbers side by side, as a possible decimal comma. `1,10,5,` under `seq,ms,bytes` is therefore read as its header says: three values under three headings.
+
+**Test.** `RecordedLog.ACommaTooManyInEveryRowIsRefusedOnlyIfItMaySplitANumber` and `Measures.AnUnquotedSeparatorShiftsNoMean`.

@@ -6,6 +6,8 @@
 
 **Cause.** A setting that a variable fills counts as the file's own, which the file may override.
 
-**Fix.** None yet, and none was tried. It was first [argued to be no bug](varied-loss-undone-by-a-trace.md), but that holds only if there is an application or a controller.
+**Fix.** The checks for undone keys note every setting that the file undoes. A variable that `--set`, an arm or `--vary` gave is refused if it fills only those, and no application, controller or preset's name gets it. One that fills no setting is left alone: another arm may use it.
 
-**Test.** `test_a_variable_that_only_fills_an_overridden_setting_is_refused`, which is expected to fail.
+It was first [argued to be no bug](varied-loss-undone-by-a-trace.md), which holds only if there is an application or a controller. The opposite fault went with it: a number that was a whole setting kept its variable's origin, and so was refused though an application used the variable too.
+
+**Test.** `IdleSettings.AVariableThatIsSetIsRefusedOnlyIfNothingTakesIt`.

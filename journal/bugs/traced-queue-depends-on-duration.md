@@ -6,6 +6,8 @@
 
 **Cause.** A queue that is given as a time is sized at the trace's mean, in which the last row counts to the run's end.
 
-**Fix.** None yet. To leave that row out brings back [an earlier bug](../queues-under-traces-and-changes.md), and no third rule was tried.
+**Fix.** From scenario format 10, the mean ends at the last row. From the first epoch that starts at or after that row, the row's own rate sizes the queue, as an event's rate does. A last rate of 0 leaves the mean in force, and a mean of 0 gives way to the last rate. Earlier formats keep their sizes, with a warning.
 
-**Test.** `test_a_traced_links_queue_is_the_same_in_a_longer_run`, which is expected to fail.
+No one size could do. Leaving the last row out brings back [the 50 ms queue that held 5 s](../queues-under-traces-and-changes.md), and so does counting it for one step. The lesser of the mean and the last rate would let a log's last sample size the whole run's queue.
+
+**Test.** `tests/system/test_traced_queues.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Empty cells at a row's end were dropped before its width was checked.
 
-**Fix.** A row wider than the header is refused as ambiguous if another row has an empty last cell, or if a space follows only some of its separators. Refusing every wide row was rejected, since programs and people do end rows with a separator. Stored scenarios, up to format 8, only warn. If every row has the same unquoted separator with no space, nothing tells it from one that ends each row.
+**Fix.** A row wider than the header is refused as ambiguous if another row has an empty last cell, or if a space follows only some of its separators. Refusing every wide row was rejected, since programs and people do end rows with a separator. Stored scenarios, up to format 8, only warn. If every row has the same unquoted separator with no space, [only the cells tell](every-row-shifted-is-misread.md).
 
 **Test.** `Measures.AnUnquotedSeparatorShiftsNoMean`, in `tests/unit/tools/sweep/measures_test.cc`.

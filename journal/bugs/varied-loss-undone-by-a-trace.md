@@ -10,4 +10,4 @@
 
 **Test.** `IdleSettings.AKeyThatIsSetIsRefusedOnlyIfNothingTakesIt`.
 
-**Left as it is.** A variable is not refused if the setting that it fills is overridden. Every application and the controller get it too, so nothing shows that it is idle, and the run is the one that the file states. With neither, it is [an open bug](idle-variable-can-be-varied.md).
+**Left as it is.** A variable is not refused if the setting that it fills is overridden. Every application and the controller get it too, so nothing shows that it is idle, and the run is the one that the file states. With neither, it [is now refused](idle-variable-can-be-varied.md).

@@ -22,6 +22,10 @@ constexpr std::array kTotals{"total", "totals", "grandtotal", "sum", "average"};
 // None of these names a place, in whichever row it stands.
 constexpr std::array kSureTotals{"total", "totals", "subtotal", "grandtotal"};
 
+// Columns that may well be empty in every row.
+constexpr std::array kRemarks{"error", "err",   "failure", "warning",  "reason", "message", "msg",
+                              "note",  "notes", "comment", "comments", "remark", "remarks"};
+
 bool is_among(std::string_view label, std::span<const char* const> words) {
   return !label.empty() && !is_digit(label.front()) && std::ranges::count(words, heading_key(label)) > 0;
 }
@@ -290,6 +294,7 @@ void CsvReader::check_for_shift(size_t width) {
     may_be_shifted_ |= width >= header_width_ && field_count_ < width;
     return;
   }
+  check_for_split_number();
   if (wide_line_ == 0) wide_line_ = row_line_;
   bool has_spaced = false, has_unspaced = false;
   for (size_t place = 1; place < field_count_; ++place) {
@@ -298,6 +303,28 @@ void CsvReader::check_for_shift(size_t width) {
     has_unspaced |= !is_spaced && !unquoted_[place].empty();
   }
   may_be_shifted_ |= has_spaced && has_unspaced;
+}
+
+// With no other row to compare, only what the cells hold tells a split number from a separator that ends the
+// row. The first column is taken for a key or a time.
+void CsvReader::check_for_split_number() {
+  if (wide_line_ == 0 && separator_ == ',') {
+    for (size_t place = 1; place + 1 < field_count_; ++place) {
+      const auto column = static_cast<size_t>(std::ranges::find(places_, place) - places_.begin());
+      if (column == places_.size() || may_be_large_[column]) split_places_.push_back(place);
+    }
+  }
+  std::erase_if(split_places_, [&](size_t place) {
+    if (place + 1 >= field_count_) return true;
+    std::string_view high = trimmed(unquoted_[place]);
+    const std::string_view low = unquoted_[place + 1].substr(0, unquoted_[place + 1].find('.'));
+    if (high.starts_with('-')) high.remove_prefix(1);
+    return !std::ranges::all_of(high, is_digit) ||
+           !could_group_thousands(fmt::format("{},{}", high, low), high.size());
+  });
+  if (stray_line_ == 0 && field_count_ > 1 && is_among(header_[field_count_ - 1], kRemarks) &&
+      parse_number(trimmed(unquoted_[field_count_ - 1])).value_or(0) != 0)
+    stray_line_ = row_line_;
 }
 
 void CsvReader::check_for_total() {
@@ -350,12 +377,20 @@ void CsvReader::report_doubts() {
                   fmt::format("line {} is a total of the rows above; remove it", line));
   }
   if (!short_row_.empty()) file_->reject(Flaw::kShortRow, short_row_);
+  const auto reject_shift = [&](Flaw flaw, size_t line, std::string_view cause) {
+    file_->reject(flaw,
+                  fmt::format("line {0} has more values than the header{2}; put quotes round a value that "
+                              "holds '{1}', or remove the last '{1}'",
+                              line, separator_, cause));
+  };
   if (wide_line_ != 0 && may_be_shifted_) {
-    file_->reject(
-        Flaw::kShiftedRow,
-        fmt::format("line {0} has more values than the header; put quotes round a value that holds '{1}', "
-                    "or remove the last '{1}'",
-                    wide_line_, separator_));
+    reject_shift(Flaw::kShiftedRow, wide_line_, "");
+  } else if (!split_places_.empty()) {
+    reject_shift(
+        Flaw::kShiftedNumber, wide_line_,
+        fmt::format(", and {} may have a thousands separator", excerpt(header_[split_places_.front()])));
+  } else if (stray_line_ != 0) {
+    reject_shift(Flaw::kShiftedNumber, stray_line_, ", and ends with a number where a remark belongs");
   }
   if (!short_lines_.empty()) {
     file_->warn(fmt::format("rows that have too few values are read as if their last cells were empty ({})",

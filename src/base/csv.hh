@@ -112,6 +112,7 @@ class CsvReader {
   bool skip_comment();
   void check_width(size_t width, bool has_line_end);
   void check_for_shift(size_t width);
+  void check_for_split_number();
   void check_for_total();
   void report_doubts();
   void remove_thousands_separators(std::string& digits) const;
@@ -154,6 +155,9 @@ class CsvReader {
   bool has_row_above_ = false;
   size_t wide_line_ = 0;  // Of the first row with more cells than the header, all of them empty.
   bool may_be_shifted_ = false;
+  // The places from which, in every such row, two cells could be one number, as "2,500" is.
+  std::vector<size_t> split_places_;
+  size_t stray_line_ = 0;  // Of the first such row that ends with a number where a remark belongs.
   std::string short_row_;  // The message about the first row whose cells may be cut or shifted.
   size_t short_line_ = 0;  // That row's.
   std::vector<std::string> short_lines_;  // Of rows that end before a column that is read.

@@ -19,6 +19,7 @@ enum class Flaw : uint8_t {
   kTotalAmongRows,
   kShortRow,
   kShiftedRow,
+  kShiftedNumber,
 
   kCoordinateUnit,
   kUnclearCoordinates,
@@ -78,6 +79,8 @@ enum class Rule : uint8_t {
   kOwnUntilMeasured,  // A link keeps its settings until a trace's first row, and its delay until the first
                       // one.
   kHolesOfPings,      // Round trips have holes of their own, beside other columns.
+  kHolesOfOneWay,     // A hole may follow a row in which only one direction is down.
+  kQueueOfLastRow,    // A trace's last rate sizes the queue once it holds, and counts in no mean.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
   kTagsInFilter,   // [DTC] is that text, if a name holds it.

@@ -15,8 +15,13 @@ inline TerminalRates terminal_rates(const Scenario& scenario) {
   TerminalRates rates;
   for (const Endpoint& endpoint : scenario.endpoints) {
     if (endpoint.is_server()) continue;
-    rates.fastest_bps = std::max(rates.fastest_bps, endpoint.settings.top_rate_bps());
-    rates.total_bps += endpoint.settings.top_rate_bps();
+    double bps = endpoint.settings.top_rate_bps();
+    for (const LinkTrace* const trace : {&endpoint.up_trace, &endpoint.down_trace}) {
+      if (trace->replaces_rate() && trace->tail && trace->tail->start < RunTime{scenario.duration})
+        bps = std::max(bps, trace->tail->value);
+    }
+    rates.fastest_bps = std::max(rates.fastest_bps, bps);
+    rates.total_bps += bps;
   }
   return rates;
 }

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "base/errors.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/trace_file.hh"
+#include "model/scenario/undone_settings.hh"
 
 namespace skein {
 namespace {
@@ -75,14 +75,12 @@ void require_heirs_of_defaults(Reading& reading, const toml::table& whole) {
     for (const auto& [toml_key, value] : *defaults) {
       const std::string_view key = toml_key.str();
       // Gateways follow the phase too.
-      if (!is_typed(value) || key == "phase" ||
-          !std::ranges::all_of(heirs, [&](const Heir& heir) { return heir.undoes(key); }))
+      if (key == "phase" || !std::ranges::all_of(heirs, [&](const Heir& heir) { return heir.undoes(key); }))
         continue;
       const std::string problem = fmt::format(
           "{}: {}.{}: all that could take this have their own, or a trace's; set it on one of them",
           origin_of(value), name, key);
-      if (!reading.scenario.waivers.flaws.contains(Flaw::kUndoneSetting)) throw InputError(problem);
-      reading.warn(problem);
+      if (note_undone(reading, value, problem)) reading.reject(Flaw::kUndoneSetting, problem);
     }
   }
 }

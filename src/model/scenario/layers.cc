@@ -90,12 +90,13 @@ void lay_over(toml::table& upper, toml::table& lower) {
   }
 }
 
-void lay_over_presets(toml::table& scenario, const std::optional<toml::table>& variables) {
+void lay_over_presets(toml::table& scenario, const std::optional<toml::table>& variables,
+                      UsesOfVariables& uses) {
   if (!scenario.contains("presets")) return;
   toml::table request;
   request.insert("presets", std::move(*scenario.get("presets")));
   scenario.erase("presets");
-  if (variables) apply_variables(*variables, request);
+  if (variables) uses = apply_variables(*variables, request);
   if (request["presets"].is_array() && request["presets"].as_array()->empty()) return;
   Section section{request, "", {"presets"}};
   const std::vector<std::string> names = section.texts("presets");
@@ -308,7 +309,7 @@ class Assignment {
 
 toml::table stack_layers(std::string_view text, const std::string& file_name,
                          const std::vector<std::string>& sets, const std::vector<std::string>& varied,
-                         std::string_view arm) {
+                         std::string_view arm, UsesOfVariables* uses) {
   toml::table scenario = parse_toml(text, file_name);
   const std::vector<std::string> of_arm = choose_arm(scenario, arm);
   std::vector<Assignment> assignments;
@@ -318,10 +319,13 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
   for (const Assignment& assignment : assignments)
     if (assignment.precedes_presets()) assignment.apply(scenario);
   const std::optional<toml::table> variables = take_variables(scenario);
-  lay_over_presets(scenario, variables);
+  UsesOfVariables in_presets;
+  lay_over_presets(scenario, variables, in_presets);
   for (const Assignment& assignment : assignments)
     if (!assignment.precedes_presets()) assignment.apply(scenario);
-  if (variables) apply_variables(*variables, scenario);
+  UsesOfVariables in_settings = variables ? apply_variables(*variables, scenario) : UsesOfVariables{};
+  for (auto& [name, use] : in_settings) use.goes_elsewhere |= in_presets.contains(name);
+  if (uses != nullptr) *uses = std::move(in_settings);
   return scenario;
 }
 

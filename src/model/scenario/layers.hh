@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/scenario/variables.hh"
+
 namespace skein {
 
 // Parses a scenario and lays it over the presets that it names, then lays each KEY=VALUE of `sets` on top,
@@ -14,7 +16,7 @@ namespace skein {
 // InputError.
 toml::table stack_layers(std::string_view text, const std::string& file_name,
                          const std::vector<std::string>& sets, const std::vector<std::string>& varied = {},
-                         std::string_view arm = {});
+                         std::string_view arm = {}, UsesOfVariables* uses = nullptr);
 std::vector<std::string> arms_in(std::string_view text, const std::string& file_name);
 
 // Whether the table has that key, one that replaces it, or both of its directions.

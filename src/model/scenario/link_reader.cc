@@ -10,6 +10,7 @@
 #include "model/scenario/stack_settings.hh"
 #include "model/scenario/suggest.hh"
 #include "model/scenario/trace_file.hh"
+#include "model/scenario/undone_settings.hh"
 
 namespace skein {
 namespace {
@@ -142,36 +143,41 @@ void LinkReader::add_later_links() {
 void LinkReader::require_heir(std::string_view key) const {
   std::string_view problem = "this is for the endpoint's dishes, and it has none; give it to a link";
   Flaw flaw = Flaw::kIdleSetting;
+  bool is_replaced = false;
   for (size_t rank = 0; rank < links_.size(); ++rank) {
     const Endpoint& endpoint = reading_.scenario.endpoints[positions_[rank]];
     if (endpoint.link.is_ground) continue;
     if (!endpoint.up_trace.delay_ns.empty() && std::ranges::count(keys_of_access_delay(), key) > 0) {
       problem = "the dish's trace gives the delay; remove this";
-    } else if (section_.is_typed(key) && trace_hides(endpoint, key) && !links_[rank]->is_typed("trace")) {
+    } else if (trace_hides(endpoint, key) && !links_[rank]->is_typed("trace")) {
+      is_replaced = true;
       flaw = Flaw::kUndoneSetting;
       problem = "the dish's trace gives this throughout; use an event to replace or scale it";
-    } else if (section_.is_typed(key) && key != "handover" && links_[rank]->hides(key)) {
+    } else if (key != "handover" && links_[rank]->hides(key)) {
+      is_replaced = true;
       problem = "every dish has its own; set it on a link";
     } else {
       return;
     }
   }
-  reading_.reject(flaw, section_, key, problem);
+  if (!is_replaced || note_undone(reading_, section_, key, problem))
+    reading_.reject(flaw, section_, key, problem);
 }
 
 void LinkReader::require_heirs_of_handover() const {
   const toml::table* const common = section_.free_table("handover");
   if (common == nullptr) return;
   for (const auto& [key, value] : *common) {
-    bool has_heir = !is_typed(value);
+    bool has_heir = false;
     for (size_t rank = 0; rank < links_.size(); ++rank) {
       const toml::table* const own = links_[rank]->free_table("handover");
       has_heir |= !reading_.scenario.endpoints[positions_[rank]].link.is_ground &&
                   (own == nullptr || !settles(*own, key.str()));
     }
     if (has_heir) continue;
-    reading_.reject(Flaw::kIdleSetting, section_, "handover",
-                    fmt::format("every dish has its own {}; set it on a link", key.str()));
+    const std::string problem =
+        section_.about("handover", fmt::format("every dish has its own {}; set it on a link", key.str()));
+    if (note_undone(reading_, value, problem)) reading_.reject(Flaw::kIdleSetting, problem);
   }
 }
 

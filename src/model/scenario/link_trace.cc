@@ -48,6 +48,11 @@ double StepSeries::mean(Nanos at_least) const {
 
 double StepSeries::greatest() const { return empty() ? 0 : std::ranges::max(steps_->values); }
 
+std::optional<StepSeries::Step> StepSeries::tail() const {
+  if (period_ > Nanos{0}) return std::nullopt;
+  return Step{steps_->values.back(), RunTime{last_added_ - offset_}, kNever};
+}
+
 double StepSeries::own_bytes() const {
   if (empty()) return 0;
   return static_cast<double>(steps_->values.size() * (sizeof(Nanos) + sizeof(double))) /

@@ -38,6 +38,8 @@ class StepSeries {
   // time `at_least`.
   double mean(Nanos at_least = {}) const;
   double greatest() const;
+  // The last value, from when it was added. Nothing if the series repeats.
+  std::optional<Step> tail() const;
   // When the last value was added, or never if it repeats.
   Nanos length() const { return period_ > Nanos{0} ? Nanos::max() : last_added_; }
   // Its part of the memory that it shares with its copies.
@@ -67,6 +69,8 @@ struct LinkTrace {
   double own_rate_bps = 0, own_spread_bps = 0;
   // If this is set, `rate_bps` holds shares of the link's own rate, which its settings keep.
   std::optional<double> mean_share;
+  // The last rate or share. In the epochs that start within it, it takes the place of the mean.
+  std::optional<StepSeries::Step> tail;
   // The link's delay until one is measured, if the trace leaves it alone for so long. Its settings have none.
   struct OwnDelay {
     Nanos fixed{0}, spread{0}, jitter{0};

@@ -11,6 +11,7 @@
 #include "model/scenario/migration.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/undone_settings.hh"
 
 namespace skein {
 namespace {
@@ -66,8 +67,9 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     throw InputError(
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
   }
+  UsesOfVariables uses;
   toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
-                                   overrides.varied, overrides.arm);
+                                   overrides.varied, overrides.arm, &uses);
   refuse_later_format(table);
   Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",   "on_host_loss",
                           "arms",     "checks",    "tolerance",    "end_with", "presets", "time",
@@ -76,6 +78,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           "notices",  "events",    "record",       "endpoint", "changes", "cells",
                           "pops",     "fibre",     "host_timeout", "routing"}};
   Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
+  reading.variables = std::move(uses);
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   reading.scenario.waivers = waivers_of(reading.scenario.format);
@@ -88,6 +91,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);
   require_heirs_of_defaults(reading, table);
+  require_uses_of_variables(reading);
   warn_of_late_starts(reading);
   top.for_unread_keys([&](const Section& section, std::string_view key) {
     reading.reject(Flaw::kIdleSetting, section, key,

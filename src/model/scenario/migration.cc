@@ -119,6 +119,10 @@ std::vector<FormatStep> format_steps(int own) {
         {kOwnUntilMeasured, "the link does not keep its own setting until the value on line {}" + kept},
         {kHolesOfPings, "missing round trips beside other values make no outage" + kept}},
        {"icmp_seq"}},
+      {10,
+       {kShiftedNumber},
+       {{kHolesOfOneWay, "rows that are missing while one direction is down make no hole" + kept},
+        {kQueueOfLastRow, "the run outlasts a trace, so the size of its queue depends on duration" + kept}}},
   };
 }
 

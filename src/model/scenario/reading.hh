@@ -4,6 +4,7 @@
 #include <map>
 #include <span>
 
+#include "base/errors.hh"
 #include "model/scenario/date_time.hh"
 #include "model/scenario/inputs.hh"
 #include "model/scenario/names.hh"
@@ -11,6 +12,7 @@
 #include "model/scenario/scenario.hh"
 #include "model/scenario/section.hh"
 #include "model/scenario/trace_holes.hh"
+#include "model/scenario/variables.hh"
 
 // The steps that turn a scenario's tables into a Scenario. Each may use what those before it have read.
 namespace skein {
@@ -54,6 +56,8 @@ struct Reading {
            std::shared_ptr<const Obstructions>>
       sky_maps;
   std::optional<DatedFile> first_dated;  // Of any endpoint. Its dates start where the run does.
+  UsesOfVariables variables;
+  std::map<const toml::node*, std::string> undone;  // See undone_settings.hh.
 
   // Returns what `parse` makes of the file that `key` names, and keeps its warnings.
   template <typename Parse>
@@ -66,8 +70,11 @@ struct Reading {
   }
   // Refuses the key, or warns if the flaw is waived.
   void reject(Flaw flaw, const Section& section, std::string_view key, std::string_view problem) {
-    if (!scenario.waivers.flaws.contains(flaw)) section.refuse(key, problem);
-    warn(section.about(key, problem));
+    reject(flaw, section.about(key, problem));
+  }
+  void reject(Flaw flaw, const std::string& message) {
+    if (!scenario.waivers.flaws.contains(flaw)) throw InputError(message);
+    warn(message);
   }
   // For where the rule makes a difference.
   void warn_if_waived(Rule rule, std::string_view particulars = {}) {

@@ -47,6 +47,8 @@ class Section {
   bool is_number(std::string_view key) const { return table_[key].is_number(); }
   bool is_list(std::string_view key) const { return table_[key].is_array(); }
   bool has_text(std::string_view key) const { return table_[key].is_string(); }
+  // It must have the key.
+  const toml::node& value(std::string_view key) const { return *table_.get(key); }
   // Whether --set, an arm or --vary gave it.
   bool is_typed(std::string_view key) const;
   // Whether this leaves no effect to a `key` that it would inherit.

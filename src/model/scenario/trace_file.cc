@@ -14,6 +14,7 @@
 #include "model/scenario/read_obstructions.hh"
 #include "model/scenario/trace_table.hh"
 #include "model/scenario/track_file.hh"
+#include "model/scenario/undone_settings.hh"
 
 namespace skein {
 namespace {
@@ -195,6 +196,21 @@ void switch_outages_off(const Reading& reading, Section& section, OutageSettings
   outages = {};
 }
 
+// Returns the mean that sizes a queue while the trace has rows. Its last row holds for ever, so it is no part
+// of that: it sizes the queue from then on, unless it is 0.
+double size_by_rates(Reading& reading, LinkTrace& trace) {
+  const StepSeries& rates = trace.rate_bps;
+  const std::optional<StepSeries::Step> tail = rates.tail();
+  const double mean = rates.mean();
+  if (!tail || tail->value == mean) return mean;
+  if (!reading.scenario.waivers.follows(Rule::kQueueOfLastRow)) {
+    if (tail->start < RunTime{reading.scenario.duration}) reading.warn_if_waived(Rule::kQueueOfLastRow);
+    return rates.mean(reading.scenario.duration);
+  }
+  if (tail->value > 0) trace.tail = tail;
+  return mean > 0 ? mean : tail->value;
+}
+
 // Takes from the endpoint's settings what the trace replaces.
 void follow_trace(Reading& reading, const Section& place, Section& section, BothWays both,
                   const DrawnTime& offset, Endpoint& endpoint) {
@@ -230,20 +246,22 @@ void follow_trace(Reading& reading, const Section& place, Section& section, Both
     switch_outages_off(reading, section, settings.outages);
   for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
                                       std::tuple{&down, &settings.down, &settings.down_noise}}) {
-    if (trace->mean_share) trace->mean_share = trace->rate_bps.mean(reading.scenario.duration);
+    if (trace->mean_share) trace->mean_share = size_by_rates(reading, *trace);
     if (!trace->replaces_rate()) continue;
     trace->own_rate_bps = bucket->rate_bps;
     trace->own_spread_bps = noise->rate_spread_bps;
-    bucket->rate_bps = std::max(trace->rate_bps.mean(reading.scenario.duration), kMinLinkRateBps);
+    bucket->rate_bps = std::max(size_by_rates(reading, *trace), kMinLinkRateBps);
     noise->rate_spread_bps = 0;
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);
   for (const std::string_view key :
        {"rate", "up_rate", "down_rate", "up_rate_max", "down_rate_max", "loss", "up_loss", "down_loss"}) {
-    if (section.is_typed(key) && !section.is_typed("trace") && trace_hides(endpoint, key))
-      reading.reject(Flaw::kUndoneSetting, section, key,
-                     "the trace gives this throughout; use an event to replace or scale it");
+    constexpr std::string_view kHidden =
+        "the trace gives this throughout; use an event to replace or scale it";
+    if (!section.is_typed("trace") && trace_hides(endpoint, key) &&
+        note_undone(reading, section, key, kHidden))
+      reading.reject(Flaw::kUndoneSetting, section, key, kHidden);
   }
 }
 

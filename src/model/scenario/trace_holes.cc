@@ -57,6 +57,12 @@ std::optional<Nanos> HoleFinder::hidden_pace() const {
   return 10 * in_pace >= 9 * steps.size() && 2 * of_multiple[1] >= most ? std::optional{pace} : std::nullopt;
 }
 
+void HoleFinder::heed_working_ways() {
+  for (Entry& row : rows_) {
+    if (row.kind == Row::kDown && row.has_working_way) row.kind = Row::kWorking;
+  }
+}
+
 std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) const {
   const std::vector<Nanos> steps = sorted_steps();
   if (steps.size() < 2) return {};

@@ -32,9 +32,12 @@ class HoleFinder {
     bool lacks_ping = false;  // It has other values.
     std::optional<double> ping_number;
     bool sets_pace = true;
+    bool has_working_way = false;  // A direction that the trace tells of is not down.
   };
 
   void add(const Entry& row) { rows_.push_back(row); }
+  // From now on a row is down only if it has no working direction. That does not suit holes_of_pings().
+  void heed_working_ways();
   // In order. There is none after a row that says that the link is down, or between a ping and the next.
   // Among uneven steps only a dated log has any, and they are far longer than its other steps.
   std::vector<Hole> holes(bool is_dated, std::optional<Nanos> pace = {}) const;

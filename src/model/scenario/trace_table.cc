@@ -60,6 +60,19 @@ struct TraceLane {
   bool is_down() const { return both_ways == kRates ? latest == 0.0 : both_ways == kLosses && latest == 1.0; }
 };
 
+// Whether there is a direction that is not down, and has a rate, a loss or a delay of its own. Lanes
+// alternate between the two.
+bool has_working_way(std::span<const TraceLane> lanes) {
+  std::array<bool, 2> is_told{}, is_down{};
+  for (size_t at = 0; at < lanes.size(); ++at) {
+    const TraceLane& lane = lanes[at];
+    is_told[at % 2] |=
+        lane.has_had_own || (lane.latest && (lane.both_ways == kRates || lane.both_ways == kLosses));
+    is_down[at % 2] |= lane.is_down();
+  }
+  return (is_told[0] && !is_down[0]) || (is_told[1] && !is_down[1]);
+}
+
 class TraceRows {
  public:
   explicit TraceRows(InputFile& file) : file_(file), table_(open_trace_table(file)) {}
@@ -87,7 +100,7 @@ class TraceRows {
                  !has_value ? Row::kEmpty
                  : is_down  ? Row::kDown
                             : Row::kWorking,
-                 lacks_ping, parse_number(table_.text(kPingNumber))});
+                 lacks_ping, parse_number(table_.text(kPingNumber)), true, has_working_way(lanes)});
       if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
     }
     for (LinkTrace* const way : {&trace.up, &trace.down}) way->replaces_loss = way->loss.holds_throughout();
@@ -111,7 +124,12 @@ class TraceRows {
                                     ? holes.hidden_pace()
                                     : std::nullopt;
     if (pace && !file_.applies(Rule::kPaceOfLossyLogs)) pace.reset();
-    trace.holes = std::make_shared<const std::vector<Hole>>(holes.holes(trace.dates.has_value(), pace));
+    std::vector<Hole> found = holes.holes(trace.dates.has_value(), pace);
+    holes.heed_working_ways();
+    if (std::vector<Hole> all = holes.holes(trace.dates.has_value(), pace);
+        all.size() > found.size() && file_.applies(Rule::kHolesOfOneWay))
+      found = std::move(all);
+    trace.holes = std::make_shared<const std::vector<Hole>>(std::move(found));
     for (const ColumnSurvey& column : table_.survey()) trace.headings.push_back(column.heading);
     return trace;
   }

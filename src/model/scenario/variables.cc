@@ -27,12 +27,15 @@ const toml::node& named(const toml::table& variables, std::string_view name, con
 }
 
 // Returns a number or a flag to put in the text's place, if the text is only the name of one.
-const toml::node* expand_text(const toml::table& variables, toml::value<std::string>& text) {
+const toml::node* expand_text(const toml::table& variables, toml::value<std::string>& text,
+                              UsesOfVariables& uses) {
   std::string expanded;
   std::string_view rest = text.get();
   for (size_t open = 0, close = 0; (open = rest.find("${")) != std::string_view::npos &&
                                    (close = rest.find('}', open)) != std::string_view::npos;) {
-    const toml::node& value = named(variables, rest.substr(open + 2, close - open - 2), text);
+    const std::string name{rest.substr(open + 2, close - open - 2)};
+    const toml::node& value = named(variables, name, text);
+    uses[name].settings.push_back(&text);
     if (!value.is_string() && close - open + 1 == text.get().size()) return &value;
     expanded.append(rest.substr(0, open)).append(variable_text(value));
     if (expanded.size() > kLongestText)
@@ -53,17 +56,28 @@ Commands commands_in(const toml::table& scenario) {
 }
 
 // Returns what should replace `node`, if anything.
-const toml::node* expand(const toml::table& variables, const Commands& commands, toml::node& node) {
+const toml::node* expand(const toml::table& variables, const Commands& commands, toml::node& node,
+                         UsesOfVariables& uses) {
+  const auto replace = [&](const toml::node& old, const toml::node& value, const auto& put) {
+    const auto is_last_use = [&](const auto& use) { return use.second.settings.back() == &old; };
+    const toml::node*& setting = std::ranges::find_if(uses, is_last_use)->second.settings.back();
+    setting = &put(std::move(*copy_of_value(value).get("value")));
+  };
   if (commands.contains(&node)) return nullptr;
-  if (auto* text = node.as_string()) return expand_text(variables, *text);
+  if (auto* text = node.as_string()) return expand_text(variables, *text, uses);
   if (toml::array* list = node.as_array()) {
     for (auto entry = list->begin(); entry != list->end(); ++entry)
-      if (const toml::node* value = expand(variables, commands, *entry))
-        list->replace(entry, std::move(*copy_of_value(*value).get("value")));
+      if (const toml::node* value = expand(variables, commands, *entry, uses))
+        replace(
+            *entry,
+            *value, [&](toml::node && copy) -> auto& { return *list->replace(entry, std::move(copy)); });
   } else if (toml::table* table = node.as_table()) {
     for (auto&& [key, entry] : *table)
-      if (const toml::node* value = expand(variables, commands, entry))
-        table->insert_or_assign(key, std::move(*copy_of_value(*value).get("value")));
+      if (const toml::node* value = expand(variables, commands, entry, uses))
+        replace(
+            entry, *value, [&, &key = key ](toml::node && copy) -> auto& {
+              return table->insert_or_assign(key, std::move(copy)).first->second;
+            });
   }
   return nullptr;
 }
@@ -111,12 +125,19 @@ std::optional<toml::table> take_variables(toml::table& scenario) {
   return variables;
 }
 
-void apply_variables(const toml::table& variables, toml::table& scenario) {
-  expand(variables, commands_in(scenario), scenario);
-  if (auto* controller = scenario["routing"]["controller"].as_string())
-    give_to_controller(variables, controller->get());
-  if (toml::array* apps = scenario["apps"].as_array(); apps != nullptr && !variables.empty())
-    give_to_apps(variables, *apps);
+UsesOfVariables apply_variables(const toml::table& variables, toml::table& scenario) {
+  UsesOfVariables uses;
+  expand(variables, commands_in(scenario), scenario, uses);
+  auto* const controller = scenario["routing"]["controller"].as_string();
+  if (controller != nullptr) give_to_controller(variables, controller->get());
+  toml::array* const apps = scenario["apps"].as_array();
+  if (apps != nullptr && !variables.empty()) give_to_apps(variables, *apps);
+  for (auto& [name, use] : uses) {
+    if (const toml::node& value = *variables.get(name); is_typed(value)) use.typed_at = origin_of(value);
+    use.goes_elsewhere =
+        (controller != nullptr && !trimmed(controller->get()).empty()) || (apps != nullptr && !apps->empty());
+  }
+  return uses;
 }
 
 }  // namespace skein

@@ -26,6 +26,7 @@ class BucketChanges {
     BucketSpec bucket;
     RateChange rate;                           // What becomes of the usual rate, or of a trace's values.
     std::optional<double> new_rate_bps, loss;  // If events set them.
+    double usual_traced = 0;  // The rate or share that sizes a traced link's queue, before `rate`.
     Nanos added_delay{0};
     uint64_t end_epoch = UINT64_MAX;  // The next in which they may differ.
     RunTime until = kNever;  // The same to the nanosecond: an endpoint's loss may end within an epoch.

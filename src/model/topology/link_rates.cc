@@ -31,7 +31,7 @@ double vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direc
 
 // A trace's shares are of the rate that the link would have without it, at its satellite's elevation.
 void scale_by_trace(const Network& network, uint64_t epoch, uint32_t terminal, NodeId satellite,
-                    double own_bps, double mean_share, BucketChanges::Settings& settings) {
+                    double own_bps, BucketChanges::Settings& settings) {
   settings.rate.share *= own_bps;
   if (const Horizon& horizon = network.terminal_horizon(terminal); horizon.rate_varies()) {
     settings.rate = settings.rate * (network.is_satellite(satellite)
@@ -40,7 +40,7 @@ void scale_by_trace(const Network& network, uint64_t epoch, uint32_t terminal, N
                                          : network.terminal_settings(terminal).reach.rate_at_min_elevation);
     settings.end_epoch = epoch + 1;
   }
-  settings.bucket.rate_bps = std::max(settings.rate.of(mean_share), kMinLinkRateBps);
+  settings.bucket.rate_bps = std::max(settings.rate.of(settings.usual_traced), kMinLinkRateBps);
 }
 
 }  // namespace
@@ -139,24 +139,31 @@ BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uin
                                          NodeId satellite, Direction direction) {
   const NodeId node = known.network.terminal_node(terminal);
   const TerminalSettings& usual = known.network.terminal_settings(terminal);
-  BucketChanges::Settings settings =
-      known.calendar.changes().of_terminal(known.network.epoch_start(epoch), usual.bucket(direction),
-                                           direction, node, satellite, known.calendar.areas().around(node));
-  double own_bps = usual.bucket(direction).rate_bps, spread_bps = usual.noise(direction).rate_spread_bps;
+  const LinkTrace* const trace = known.network.trace(terminal, direction);
+  const RunTime start = known.network.epoch_start(epoch);
+  const StepSeries::Step* const tail = trace != nullptr && trace->tail ? &*trace->tail : nullptr;
+  const bool is_in_tail = tail != nullptr && start >= tail->start;
+  BucketSpec bucket = usual.bucket(direction);
+  if (is_in_tail && trace->replaces_rate()) bucket.rate_bps = tail->value;
+  BucketChanges::Settings settings = known.calendar.changes().of_terminal(
+      start, bucket, direction, node, satellite, known.calendar.areas().around(node));
+  if (trace != nullptr)
+    settings.usual_traced = is_in_tail ? tail->value : trace->mean_share.value_or(bucket.rate_bps);
+  if (tail != nullptr && !is_in_tail)
+    settings.end_epoch = std::min(settings.end_epoch, known.network.epoch_at(tail->start - Nanos{1}) + 1);
+  double own_bps = bucket.rate_bps, spread_bps = usual.noise(direction).rate_spread_bps;
   if (const std::optional<TracedRates> traced = traced_rates(known.network, terminal, direction, settings);
-      traced && !traced->is_measured(known.network.epoch_start(epoch))) {
-    const LinkTrace& trace = *known.network.trace(terminal, direction);
-    own_bps = trace.own_rate_bps;
-    spread_bps = trace.own_spread_bps;
+      traced && !traced->is_measured(start)) {
+    own_bps = trace->own_rate_bps;
+    spread_bps = trace->own_spread_bps;
     settings.end_epoch =
         std::min(settings.end_epoch, known.network.epoch_at(traced->measured_from() - Nanos{1}) + 1);
   }
   if ((usual.varies_by_slot() || spread_bps != 0) && !known.network.is_server(node))
     own_bps += vary_by_slot(known, epoch, terminal, direction, spread_bps, settings);
   settings.bucket.rate_bps = settings.rate.of(own_bps);
-  if (const LinkTrace* const trace = known.network.trace(terminal, direction);
-      trace != nullptr && trace->mean_share && !settings.new_rate_bps)
-    scale_by_trace(known.network, epoch, terminal, satellite, own_bps, *trace->mean_share, settings);
+  if (trace != nullptr && trace->mean_share && !settings.new_rate_bps)
+    scale_by_trace(known.network, epoch, terminal, satellite, own_bps, settings);
   return settings;
 }
 
@@ -194,9 +201,7 @@ std::optional<TracedRates> traced_rates(const Network& network, uint32_t termina
                                         const BucketChanges::Settings& settings) {
   const LinkTrace* const trace = network.trace(terminal, direction);
   if (trace == nullptr || trace->rate_bps.empty() || settings.new_rate_bps) return std::nullopt;
-  return TracedRates{
-      trace->rate_bps, settings.rate,
-      trace->mean_share.value_or(network.terminal_settings(terminal).bucket(direction).rate_bps)};
+  return TracedRates{trace->rate_bps, settings.rate, settings.usual_traced};
 }
 
 double terminal_rate_bps(const Network& network, const Epoch& epoch, uint32_t terminal, Direction direction,

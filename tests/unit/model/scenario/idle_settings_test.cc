@@ -107,6 +107,29 @@ TEST(IdleSettings, AKeyThatIsSetIsRefusedOnlyIfNothingTakesIt) {
   EXPECT_THROW(load(cell + "neighbours = 0", "terminal.loss=5%"), InputError);
 }
 
+TEST(IdleSettings, AVariableThatIsSetIsRefusedOnlyIfNothingTakesIt) {
+  const auto load = [](const std::string& keys, const std::vector<std::string>& sets) {
+    const std::string text =
+        "presets = ['iridium']\nvariables.r = 1\n[[endpoints]]\nname = 'a'\nlat = 1\nlon = 2\n" + keys;
+    load_bundle(resolve_bundle({{"scenario.toml", text}, {"f", "time_s,rate_mbps\n0,5\n"}}, {sets}).bundle);
+  };
+  for (const std::string idle :
+       {"down_rate = '9 Mbit/s'\n[terminal]\ndown_rate = '${r} Mbit/s'",
+        "loss = 0\n[terminal]\nloss = '${r}'", "trace = 'f'\nup_rate = '${r} Mbit/s'",
+        "up_rate = '${r} Mbit/s'\nlinks = [{ name = 'd', trace = 'f' }]",
+        "loss = '${r} %'\nlinks = [{ name = 'd', loss = 0 }]",
+        "handover.outage = '${r} s'\nlinks = [{ name = 'd', handover.outage = '0 s' }]"}) {
+    SCOPED_TRACE(idle);
+    const std::vector<std::string> set{"variables.r=0.5"};
+    EXPECT_THAT(refusal_of([&] { load(idle, set); }), HasSubstr("variables.r=0.5: this goes only to"));
+    EXPECT_NO_THROW(load(idle, {}));
+    for (const char* const use :
+         {"\n[[apps]]\non = 'a'\ncommand = 'true'", "\n[routing]\ncontroller = 'true'",
+          "\n[[endpoints]]\nname = 'b'\nlat = '${r}'\nlon = 0\nloss = 0\ndown_rate = '9 Mbit/s'"})
+      EXPECT_NO_THROW(load(idle + use, set)) << use;
+  }
+}
+
 TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {
   EXPECT_EQ(with_links("handover.outage = '1 s'", kTracedDish).endpoints[0].settings.outages.outage,
             std::chrono::seconds{1});

@@ -100,7 +100,7 @@ TEST(RecordedTrace, AnEmptyColumnHidesNoOther) {
   const Scenario stored = as_stored(kTraced, "time_s,rate_mbps,up_mbps,delay_ms,rtt_ms\n0,10,,,40\n");
   EXPECT_TRUE(stored.endpoints[0].up_trace.rate_bps.empty());
   EXPECT_TRUE(stored.endpoints[0].up_trace.delay_ns.empty());
-  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 9")));
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 10")));
 }
 
 TEST(RecordedTrace, AColumnThatLosesToAnotherIsNamed) {
@@ -172,7 +172,7 @@ TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
       EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("set trace_holes"));
       if (percent > 25) {
         EXPECT_THAT(scenario_with(keys, text, {{"format=8"}}).warnings,
-                    Contains(HasSubstr("set format = 9")));
+                    Contains(HasSubstr("set format = 10")));
       }
     }
   }
@@ -255,6 +255,41 @@ TEST(RecordedLog, RowsThatMayBeCutOrShiftedAreRefused) {
               ElementsAre(HasSubstr("too few values")));
 }
 
+TEST(RecordedLog, ACommaTooManyInEveryRowIsRefusedOnlyIfItMaySplitANumber) {
+  for (const auto& [text, cause] :
+       {std::pair{"time_s,up_kbps,down_kbps\n0,2,500,\n1,1,500.5,\n", R"("up_kbps" may have a thousands)"},
+        {"time_s,up_kbps,down_kbps\n0,2,30\n1,1,500,\n", "line 3 has more values"},
+        {"time_s,up_mbps,note\n0,10,5,\n1,9,25,\n", "where a remark belongs"}}) {
+    EXPECT_THAT(refusal_of([&, &text = text] { traced(text); }), HasSubstr(cause)) << text;
+    EXPECT_THAT(scenario_with(kTraced, text, {{"format=9"}}).warnings, Contains(HasSubstr(cause)));
+  }
+  for (const char* const text :
+       {"time_s,up_kbps,down_kbps\n0,2,500,\n1,2,50,\n",
+        "time_s,up_kbps,down_kbps\n0,2.0,500,\n", "time_s;up_kbps;down_kbps\n0;2;500;\n",
+        "time_s,up_kbps,down_kbps,\n0,2,500,\n", "time_s,up_kbps,error\n0,2,0,\n",
+        "time_s,up_kbps,note\n0,2,a,\n"})
+    EXPECT_EQ(traced(text).settings.up.rate_bps, 2000) << text;
+}
+
+TEST(RecordedTrace, AHoleMayFollowARowInWhichOnlyOneDirectionIsDown) {
+  const auto loss_in_gap = [](const std::string& headings, const std::string& working,
+                              const std::string& last, int format) {
+    std::string text = "time_s," + headings + '\n';
+    for (int row = 0; row < 40; ++row)
+      if (row <= 10 || row >= 15) text += fmt::format("{},{}\n", row, row == 10 ? last : working);
+    const Scenario scenario = scenario_with(std::string{kTraced} + "\ntrace_holes = 'outage'", text,
+                                            {{fmt::format("format={}", format)}});
+    const StepSeries& loss = scenario.endpoints[0].down_trace.loss;
+    return loss.empty() ? 0 : loss.at(RunTime{13s}).value;
+  };
+  EXPECT_EQ(loss_in_gap("up_mbps,down_mbps", "5,50", "0,50", 10), 1);
+  EXPECT_EQ(loss_in_gap("up_loss,down_loss", "0,0", "1,0", 10), 1);
+  EXPECT_EQ(loss_in_gap("up_mbps,down_mbps", "5,50", "5,0", 10), 1);
+  EXPECT_EQ(loss_in_gap("up_mbps,down_mbps", "5,50", "0,50", 9), 0);
+  EXPECT_EQ(loss_in_gap("up_mbps,down_mbps", "5,50", "0,0", 10), 0);
+  EXPECT_EQ(loss_in_gap("up_mbps,rtt_ms", "5,50", "0,", 10), 0);
+}
+
 TEST(RecordedLog, SeveralVehiclesOrLinksAreRefused) {
   expect_refused_since_format_4(kTracked, "MMSI,time_s,lat,lon\n1,0,48,9\n2,10,48,9.001\n", "several tracks");
   expect_refused_since_format_4(kTracked, "vehicle_id,time_s,lat,lon\na,0,48,9\nb,1,48,9\na,2,48,9\n",
@@ -313,7 +348,7 @@ TEST(RecordedTrack, AnAltitudeIsTakenFromWhereThereIsOne) {
     EXPECT_THAT(endpoint_with(kTracked, text).track, Each(Field(&Waypoint::altitude_m, 900))) << text;
     const Scenario stored = as_stored(kTracked, text);
     EXPECT_EQ(stored.endpoints[0].track[0].altitude_m, 0) << text;
-    EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 9"))) << text;
+    EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 10"))) << text;
   }
 }
 
@@ -417,7 +452,7 @@ TEST(RecordedTrack, APointHasOnlyItsOwnTimeAndPlace) {
   }
   const Scenario stored = as_stored(kTracked, "<kml>" + mark(camera, first) + mark("", last) + "</kml>");
   EXPECT_EQ(stored.endpoints[0].track[1].time, 11min);
-  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 9")));
+  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 10")));
 }
 
 // The track "k" lasts 100 s from 10:00:00. The trace "r" changes 50 s after it starts, at `trace_start`.

@@ -154,8 +154,11 @@ TEST(TraceFile, OutagesThatItSwitchesOffAreStatedAndWarnedOf) {
   EXPECT_TRUE(has_outages("time_s,loss\n0,0.1\n", ""));
 }
 
-TEST(TraceFile, ItsLastRowWeighsInTheMeanUntilTheRunEnds) {
-  EXPECT_DOUBLE_EQ(traced("time_s,rate_mbps\n0,1\n6,101\n").settings.up.rate_bps, 91e6);
+TEST(TraceFile, InFormat9ItsLastRowWeighsInTheMeanUntilTheRunEnds) {
+  const Scenario stored = scenario_with(kTraced, "time_s,rate_mbps\n0,1\n6,101\n", {{"format=9"}});
+  EXPECT_DOUBLE_EQ(stored.endpoints[0].settings.up.rate_bps, 91e6);
+  EXPECT_FALSE(stored.endpoints[0].up_trace.tail);
+  EXPECT_THAT(stored.warnings, testing::Contains(HasSubstr("depends on duration")));
 }
 
 TEST(TraceFile, MahimahisLinesAreChancesToSendThatRepeat) {
@@ -192,7 +195,7 @@ TEST(TraceFile, ItMayStartAtAnOffset) {
   const Endpoint endpoint = traced(rows, "'f'\ntrace_offset = '90 s'");
   EXPECT_THAT(endpoint.up_trace.rate_bps.at(RunTime{}), testing::FieldsAre(1e6, RunTime{-90s}, RunTime{10s}));
   EXPECT_THAT(endpoint.down_trace.rate_bps.at(RunTime{40s}), testing::FieldsAre(5e6, RunTime{40s}, kNever));
-  EXPECT_DOUBLE_EQ(endpoint.settings.up.rate_bps, (100 * 1e6 + 30 * 2e6 + 20 * 5e6) / 150);
+  EXPECT_DOUBLE_EQ(endpoint.settings.up.rate_bps, (100 * 1e6 + 30 * 2e6) / 130);
   EXPECT_EQ(endpoint.settings.up_noise.rate_spread_bps, 0);
 
   const Endpoint repeating = traced("2\n2\n5\n10\n", "{ up = 'f' }\ntrace_offset = '27 ms'");

@@ -330,6 +330,8 @@ TEST_F(Measures, AnUnquotedSeparatorShiftsNoMean) {
   EXPECT_FALSE(mean("Usingen,30,1500,,\nAerzen,Germany,31,1500,,\n"));
   EXPECT_FALSE(mean("Jan 9, 2027,31,1500,,\n"));
   EXPECT_FALSE(mean("Aerzen, Germany,31,1500,,\n"));
+  EXPECT_FALSE(mean("Usingen,30,2,500,,\nAerzen,31,1,500,,\n"));
+  EXPECT_FALSE(mean("Usingen,30,5,1500,,\nAerzen,31,25,1500,,\n"));
   EXPECT_EQ(mean("Usingen,30,1500,,,\nAerzen,31,1500,,,\n"), 1500);
   EXPECT_EQ(mean("Usingen, 30, 1500, no, a,\nAerzen, 31, 1500, no, b\n"), 1500);
 }
