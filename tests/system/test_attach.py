@@ -9,11 +9,25 @@ from pathlib import Path
 import pytest
 from support.program import BAD_INPUT, DEGRADED
 from support.waiting import wait_until
-from test_devices import ASK, NEW_ADDRESS, PROBE, SERVE, finish, on, send, start, wait_until_forgotten
+from test_devices import (
+    ASK,
+    NEW_ADDRESS,
+    PROBE,
+    SERVE,
+    ends_of_datagrams,
+    finish,
+    on,
+    send,
+    start,
+    wait_until_forgotten,
+)
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
 
 TCP, BURST = (f"{' '.join(PROBE)} {verb}" for verb in ("tcp", "burst"))
+CALL_FROM_7000 = (
+    "from socket import *; s = socket(type=SOCK_DGRAM); s.bind(('', 7000)); s.sendto(b'', ('10.0.0.2', 7))"
+)
 
 
 def configure(interface, place=100):
@@ -331,9 +345,7 @@ def test_what_an_attached_interface_is_down_for_is_not_delivered(skein, lab, int
         machine(configure("wire"))
     else:
         lab.attach("--netns", machine.pid)
-    call = "from socket import *; s = socket(type=SOCK_DGRAM); s.bind(('', 7000));"
-    call += "s.sendto(b'', ('10.0.0.2', 7))"
-    address = machine(f"{python(call)}; {ASK} 10.0.0.2")
+    address = machine(f"{python(CALL_FROM_7000)}; {ASK} 10.0.0.2")
     for state in "down", "up":
         machine(f"ip link set {interface} {state}")
         wait_for_port(skein, state == "down")
@@ -371,6 +383,35 @@ def test_a_machine_that_only_listens_is_found_on_another_cable(skein, lab):
     lab.machine(configure("heir", 100))
     on(skein, "v", "ping", "-c", 1, "-W", 30, "10.16.0.100")
     lab.rows()
+
+
+@pytest.mark.parametrize("has_answered", [True, False])
+def test_a_leased_address_behind_a_tap_that_is_down_is_refused(skein, lab, has_answered):
+    lab.attach("--tap", "leased")
+    lab.machine(f"{configure('leased', 200)}; {f'{ASK} 10.0.0.2;' * has_answered} ip link set leased down")
+    wait_for_port(skein, True)
+    send(skein, "v", (7, 7000), ["10.16.0.200"], 1)
+    assert ends_of_datagrams(skein, lab.run) == ["eth0_down"]
+
+
+def test_a_machine_that_was_never_up_is_refused_beside_another_cable(skein, lab):
+    lab.attach("--tap", "never-up")
+    wait_for_port(skein, True)
+    lab.attach("--netns", lab.container().pid)
+    send(skein, "v", (7, 7000), ["10.16.0.100", "10.16.0.101"], 1)
+    on(skein, "v", "ping", "-c", 1, "-W", 30, "10.16.0.101")
+    assert ends_of_datagrams(skein, lab.run) == ["eth0_down", "delivered"]
+
+
+@pytest.mark.parametrize("lab", [{}, {"nat": True}], indirect=True, ids=["routed", "nat"])
+def test_nothing_is_delivered_to_a_machine_that_has_left(skein, lab):
+    container = lab.container()
+    cable = lab.attach("--netns", container.pid)
+    address = container(f"{python(CALL_FROM_7000)}; {ASK} 10.0.0.2")
+    detach(cable)
+    wait_until(lambda: "lan.100" not in on(skein, "a", "ip", "link"), "the cable's end")
+    send(skein, "v", (7, 7000), [address], 1)
+    assert ends_of_datagrams(skein, lab.run) == ["no_route"]
 
 
 def test_a_container_learns_its_routers_new_hardware_address(skein, lab):

@@ -1,7 +1,9 @@
 """Devices on an endpoint's LAN, and notices for a server."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -384,6 +386,85 @@ def test_an_address_may_be_taken_over_from_a_device_that_is_down(skein, heir, in
     for address, options in ("10.16.0.2", []), ("fd00::10:2", ["nodad"]):
         on(skein, heir, "ip", "address", "add", address, "dev", interface, *options)
         on(skein, "v", "ping", "-c", 1, "-W", 30, address)
+    finish(skein, run)
+
+
+def ends_of_datagrams(skein, run):
+    rows = sorted(finish(skein, run).packets, key=lambda row: row["sent_ns"])
+    return [row["detail"] or row["fate"] for row in rows if row["dst_port"] == 7000]
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+@pytest.mark.parametrize(
+    "address, owner, heir",
+    [
+        ("10.16.0.2", "address del 10.16.0.2/24 dev eth0", "dev eth0; ip link set eth0 down"),
+        ("fd00::10:2", "link set eth0 down", "dev lo"),
+    ],
+    ids=["heir_is_down", "only_on_lo"],
+)
+def test_an_address_whose_heir_cannot_be_reached_is_refused(skein, address, owner, heir, is_known):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    if is_known:
+        on(skein, "v", "ping", "-c", 1, "-W", 30, address)
+    on(skein, "tv", "ip", *owner.split())
+    on(skein, "phone", "sh", "-ec", f"ip address add {address} {heir}")
+    send(skein, "v", (7, 7000), [address], 1)
+    assert ends_of_datagrams(skein, run) == ["eth0_down"]
+
+
+def test_a_device_whose_port_is_down_gets_nothing(skein):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "a", "ip", "link", "set", "lan.2", "down")
+    send(skein, "v", (7, 7000), ["10.16.0.2", "10.16.0.3"], 1)
+    assert ends_of_datagrams(skein, run) == ["eth0_down", "delivered"]
+
+
+@pytest.mark.parametrize("address", ["10.16.0.77", "fd00::10:77"])
+def test_a_packet_is_delivered_only_if_somebody_answers_for_its_address(any_user, address):
+    skein = any_user
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    send(skein, "v", (7, 7000), [address], 1)
+    wait_until(lambda: "FAILED" in on(skein, "a", "ip", "neighbour", "show", address), "the search to fail")
+    on(skein, "a", "sh", "-c", "echo 600 | tee /proc/sys/net/ipv?/neigh/lan/mcast_solicit")
+    send(skein, "v", (7, 7000), [address], 1)
+    on(skein, "tv", "ip", "address", "add", address, "dev", "eth0", *["nodad"] * (":" in address))
+    on(skein, "v", "ping", "-c", 1, "-W", 60, address)
+    assert ends_of_datagrams(skein, run) == ["no_route", "delivered"]
+    assert skein("replay", "last", "--json", expect=FINISHED).json()["identical"]
+
+
+def test_what_the_endpoint_deals_with_itself_is_delivered(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    on(skein, "a", "ip", "route", "add", "prohibit", "10.16.0.77")
+    send(skein, "v", (7, 7000), ["10.16.0.1", "10.16.0.77", "fd00::10:1"], 1)
+    assert ends_of_datagrams(skein, run) == ["delivered"] * 3
+
+
+def is_init(pid):
+    """The sandbox's first process keeps its interfaces."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/status") as status:
+        return any(line.startswith("NSpid") and line.split()[2:][-1:] == ["1"] for line in status)
+
+
+def test_the_lan_learns_the_last_of_more_hardware_addresses_than_skein_hears_of(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "a", "sh", "-c", "echo 600 >/proc/sys/net/ipv4/neigh/lan/delay_first_probe_time")
+    changes = (f"link set eth0 address 02:11:22:33:{n >> 8:02x}:{n & 255:02x}\n" for n in range(3000))
+    (skein.folder / "changes").write_text("".join(changes))
+    os.mkfifo(skein.folder / "go")
+    script = f"""cd {skein.folder}; echo; cat go; ip -batch changes; ping -c 1 -W 30 10.16.0.1
+        ip link set eth0 address {NEW_ADDRESS}; touch done"""
+    changer = skein.start("exec", "tv", "--", "sh", "-ec", script)
+    wait_until(lambda: changer.stdout, "the program")
+    (init,) = (pid for pid in skein.processes() if is_init(pid))
+    os.kill(init, signal.SIGSTOP)
+    (skein.folder / "go").write_text("")
+    wait_until((skein.folder / "done").exists, "the changes")
+    os.kill(init, signal.SIGCONT)
+    wait_until(lambda: "02:11:22:33:0b:b7" not in on(skein, "a", "ip", "neighbour"), "the news")
+    on(skein, "v", "ping", "-c", 1, "-W", 30, "10.16.0.2")
     finish(skein, run)
 
 

@@ -35,22 +35,10 @@ struct CableNote {
     kFirst,    // The outer end has taken its place.
     kMtu,      // The LAN's port is to have an MTU of `count`.
     kRunning,  // `count` says whether the outer interface now takes frames.
-    kAddress,  // `count` is its new hardware address.
+    kAddress,  // Its hardware address has changed, perhaps many times.
   };
   uint64_t kind : 8, count : 56;
 };
-
-uint64_t packed_address(const HardwareAddress& address) {
-  uint64_t number = 0;
-  for (size_t at = 0; at < address.size(); ++at) number |= uint64_t{address[at]} << (8 * at);
-  return number;
-}
-
-HardwareAddress unpacked_address(uint64_t number) {
-  HardwareAddress address{};
-  for (size_t at = 0; at < address.size(); ++at) address[at] = static_cast<uint8_t>(number >> (8 * at));
-  return address;
-}
 
 // Set by a signal too. Each end then passes on what is waiting, since that was sent while the cable held.
 std::atomic<bool> is_unplugging = false;
@@ -141,10 +129,7 @@ class CableEnd {
 
   // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
   void change_port(CableNote note) try {
-    if (note.kind == CableNote::kAddress) {
-      const HardwareAddress old = std::exchange(outer_address_, unpacked_address(note.count));
-      Netlink{}.doubt_neighbours_at(old);
-    }
+    if (note.kind == CableNote::kAddress) Netlink{}.doubt_neighbours();
     if (note.kind == CableNote::kMtu)
       Netlink{}.set_mtu(plug_->interface(), static_cast<uint32_t>(note.count));
     if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_->interface(), IFF_NOARP, note.count == 0);
@@ -220,9 +205,9 @@ class CableEnd {
     // With less than IPv6 needs, the whole LAN would lose that.
     const uint32_t mtu = std::clamp<uint32_t>(now->mtu, kLeastIpv6Mtu, ETH_DATA_LEN);
     if (std::exchange(mtu_, mtu) != mtu) outbox_.add(bytes_of(CableNote{CableNote::kMtu, mtu}));
-    if (std::exchange(outer_address_, now->hardware_address) != now->hardware_address)
-      outbox_.add(
-          bytes_of(CableNote{CableNote::kAddress, packed_address(outer_address_) & 0xffff'ffff'ffff}));
+    if (std::exchange(address_, now->hardware_address).value_or(now->hardware_address) !=
+        now->hardware_address)
+      outbox_.add(bytes_of(CableNote{CableNote::kAddress, 0}));
     if (std::exchange(is_running_, now->has_carrier) != now->has_carrier)
       outbox_.add(bytes_of(CableNote{CableNote::kRunning, is_running_ ? 1U : 0U}));
   }
@@ -241,11 +226,11 @@ class CableEnd {
   FileDescriptor news_;  // Of interfaces, at the outer end.
   std::string batch_;
   CableOutbox outbox_;
-  std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
-  int failure_ = 0;                   // The plug's errno.
-  uint32_t mtu_ = ETH_DATA_LEN;       // As last reported.
-  bool is_running_ = true;            // The same.
-  HardwareAddress outer_address_{};   // As last reported, or heard.
+  std::atomic<uint64_t> losses_ = 0;        // Not yet reported.
+  int failure_ = 0;                         // The plug's errno.
+  uint32_t mtu_ = ETH_DATA_LEN;             // As last reported.
+  bool is_running_ = true;                  // The same.
+  std::optional<HardwareAddress> address_;  // As last seen.
   bool has_heard_last_ = false;
 };
 

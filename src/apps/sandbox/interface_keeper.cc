@@ -101,17 +101,19 @@ struct KnownInterface {
   }
 };
 
-// `catch_up` is called when some has been lost.
+// `catch_up` is called when some has been lost, after the rest: the kernel reports only the first loss until
+// the socket has been emptied.
 template <typename Hear, typename CatchUp>
 [[noreturn]] void follow_news(const FileDescriptor& news, Hear hear, CatchUp catch_up) {
   std::vector<nlmsghdr> buffer(4096);
-  while (true) {
+  for (bool has_missed_some = false;;) {
     iovec room{buffer.data(), buffer.size() * sizeof(nlmsghdr)};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
     msghdr received{
         .msg_iov = &room, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
-    const ssize_t bytes = recvmsg(news.get(), &received, 0);
-    if (bytes < 0 && errno == ENOBUFS) catch_up();
+    const ssize_t bytes = recvmsg(news.get(), &received, has_missed_some ? MSG_DONTWAIT : 0);
+    if (bytes < 0 && errno == ENOBUFS) has_missed_some = true;
+    if (bytes < 0 && errno == EAGAIN && std::exchange(has_missed_some, false)) catch_up();
     auto left = static_cast<int>(bytes);
     for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
       if (next->nlmsg_type == RTM_NEWLINK) hear(next, namespace_id_in(received));
@@ -141,7 +143,8 @@ class InterfaceKeeper {
   struct Kept {
     const Station& station;
     KnownInterface known;
-    HardwareAddress on_lan =
+    // Nothing if news has been lost since.
+    std::optional<HardwareAddress> on_lan =
         LanPlace{station.endpoint, station.is_device ? station.place : LanPlace::kRouter}.hardware_address();
   };
 
@@ -164,9 +167,12 @@ class InterfaceKeeper {
 
   // Its members would otherwise send to an old hardware address for half a minute.
   static void tell_lan(const Station& router, Kept& member, nlmsghdr* message) {
-    const HardwareAddress old = std::exchange(member.on_lan, hardware_address_in(message));
-    if (old == member.on_lan) return;
-    const auto doubt = [&] { Netlink{}.doubt_neighbours_at(old); };
+    const std::optional<HardwareAddress> old = std::exchange(member.on_lan, hardware_address_in(message));
+    if (old != member.on_lan) doubt_neighbours_on_lan(router, old);
+  }
+
+  static void doubt_neighbours_on_lan(const Station& router, const std::optional<HardwareAddress>& old) {
+    const auto doubt = [&] { Netlink{}.doubt_neighbours(old); };
     mend(router, doubt);
     for (const Station& device : router.on_lan) mend(device, doubt);
   }
@@ -175,11 +181,14 @@ class InterfaceKeeper {
   void catch_up() {
     for (auto& [number, kept] : kept_) {
       kept.known = {false, false};
+      kept.on_lan.reset();
       keep_packets_single(kept.station);
       restore(kept.station, {.ipv4 = true, .ipv6 = true});
     }
     for (auto& [place, lan] : lans_) {
       lan.known = {false, false};
+      lan.on_lan.reset();
+      doubt_neighbours_on_lan(lan.station, {});
       restore_lan(lan.station, place.second);
     }
   }

@@ -14,9 +14,6 @@ namespace {
 
 constexpr const char* kRoutersLocalAddress = "fe80::2";  // A router asks for its neighbours from such a one.
 
-// An answer to ARP may have to cross a cable, and a first burst waits for it.
-constexpr uint32_t kBytesAwaitingNeighbour = 16 << 20;
-
 uint32_t number_of(LanPlace place) { return kFirstLanNumber + place.endpoint * kLanSize + place.number; }
 
 // A container may have IPv6 switched off.
@@ -68,9 +65,11 @@ int open_lan(uint32_t endpoint) {
   netlink.bring_up(bridge);
   give_router_addresses(bridge, endpoint);
   write_file("/proc/sys/net/ipv4/ip_forward", "1");
+  hold_for_neighbours(bridge, false, kBytesAwaitingNeighbour);
   // Only so does an attached machine hear of a new hardware address.
   set_if_present(fmt::format("ipv4/conf/{}/arp_notify", kLanInterface), "1");
   if (!takes_ipv6()) return bridge;
+  hold_for_neighbours(bridge, true, kBytesAwaitingNeighbour);
   set_if_present(fmt::format("ipv6/conf/{}/ndisc_notify", kLanInterface), "1");
   write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
   // A link that is added later would otherwise say that it has joined the group of all routers.
@@ -100,7 +99,6 @@ void add_cable_to_lan(int tap, LanPlace place) {
   for (const std::string& address : {place.ipv4(), place.ipv6()}) {
     if (is_ipv6(address) && !takes_ipv6()) continue;
     netlink.forget_neighbour(bridge, address);
-    hold_for_neighbours(bridge, is_ipv6(address), kBytesAwaitingNeighbour);
   }
   netlink.add_to_bridge(tap, bridge);
 }

@@ -11,12 +11,20 @@ namespace skein {
 
 inline constexpr const char* kLanInterface = "lan";
 inline constexpr uint32_t kFirstLanNumber = 0x10'0000, kLanSize = 256, kEndOfLans = 0x40'0000;
+// An answer to ARP may have to cross a cable, and a first burst waits for it.
+inline constexpr uint32_t kBytesAwaitingNeighbour = 16 << 20;
 
 // Of an IP packet for one of a run's addresses, whose last three bytes are its number.
 inline bool is_for_lan(std::string_view packet) {
   constexpr size_t kNumberInIpv4 = 17, kNumberInIpv6 = 37;
   const uint32_t block = static_cast<uint8_t>(packet[packet[0] >> 4 == 4 ? kNumberInIpv4 : kNumberInIpv6]);
   return block << 16 >= kFirstLanNumber && block << 16 < kEndOfLans;
+}
+
+// Its place, if it is.
+inline uint32_t lan_number_in(std::string_view packet) {
+  constexpr size_t kLastInIpv4 = 19, kLastInIpv6 = 39;
+  return static_cast<uint8_t>(packet[packet[0] >> 4 == 4 ? kLastInIpv4 : kLastInIpv6]);
 }
 
 // One member of a LAN.

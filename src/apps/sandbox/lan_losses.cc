@@ -25,10 +25,11 @@ bool carries_any_frame(const InterfaceReport& end) {
 
 }  // namespace
 
-void LanLosses::add_device(int probe, int interface) {
+int LanLosses::add_device(int probe, int interface) {
   const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
-  devices_[place.port()] = {
-      .probe = probe, .interface = interface, .port = number_of_interface(routers_socket_, place.port())};
+  const int port = number_of_interface(routers_socket_, place.port());
+  devices_[place.port()] = {.probe = probe, .interface = interface, .port = port};
+  return port;
 }
 
 void LanLosses::begin() { look_at_devices(true); }

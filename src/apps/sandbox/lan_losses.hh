@@ -19,7 +19,8 @@ class LanLosses {
   LanLosses(FileDescriptor counts, int socket) : counts_(std::move(counts)), routers_socket_(socket) {}
 
   // The next, by a netlink socket in its namespace that outlasts this, and the number of its interface there.
-  void add_device(int probe, int interface);
+  // Returns the number of its port.
+  int add_device(int probe, int interface);
   // Call it after the last. A port drops the bridge's multicast until it is ready, and that is no loss.
   void begin();
   // The eventfd that cables add their losses to.

@@ -241,7 +241,7 @@ void Netlink::forget_neighbour(int interface, const std::string& address) {
   check(result == -NLE_OBJ_NOTFOUND ? 0 : result, "forget the neighbour " + address);
 }
 
-void Netlink::doubt_neighbours_at(const HardwareAddress& old) {
+void Netlink::doubt_neighbours(const std::optional<HardwareAddress>& old) {
   nl_cache* listed = nullptr;
   check(rtnl_neigh_alloc_cache(socket_.get(), &listed), "list the neighbours");
   const auto all = own(listed, nl_cache_free);
@@ -250,7 +250,7 @@ void Netlink::doubt_neighbours_at(const HardwareAddress& old) {
     const bool is_learned =
         (rtnl_neigh_get_state(entry) & (NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE)) != 0;
     if (!is_learned || rtnl_neigh_get_family(entry) == AF_BRIDGE ||
-        bytes_in(rtnl_neigh_get_lladdr(entry)) != old)
+        (old && bytes_in(rtnl_neigh_get_lladdr(entry)) != *old))
       continue;
     rtnl_neigh_unset_state(entry, ~0);
     rtnl_neigh_set_state(entry, NUD_NONE);

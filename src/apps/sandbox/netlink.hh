@@ -69,8 +69,9 @@ class Netlink {
   // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.
   void expect_neighbour(int interface, const std::string& address);
   void forget_neighbour(int interface, const std::string& address);
-  // Every entry that was learned with that hardware address is emptied, so the kernel asks again.
-  void doubt_neighbours_at(const HardwareAddress& old);
+  // Every entry that was learned with that hardware address, or with any, is emptied, so the kernel asks
+  // again.
+  void doubt_neighbours(const std::optional<HardwareAddress>& old = {});
 
  private:
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;

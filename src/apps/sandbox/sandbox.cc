@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
 
@@ -45,13 +46,22 @@ std::optional<Channel::Message> ask_init(Channel& channel, const nlohmann::json&
   return Channel{std::move(answer.kept)}.receive();
 }
 
-// An application may have renamed the interface, or deleted it.
-InterfaceState state_of_interface(const FileDescriptor& socket, int interface) noexcept {
+// With its name, which an application may have changed. Nothing if it has gone: asking by a name that is not
+// there would have the kernel look for a module.
+std::optional<ifreq> flags_of_interface(const FileDescriptor& socket, int interface) noexcept {
   ifreq request{};
-  const auto ask = [&](unsigned long question) { return ioctl(socket.get(), question, &request) == 0; };
   request.ifr_ifindex = interface;
-  if (!ask(SIOCGIFNAME) || !ask(SIOCGIFFLAGS) || (request.ifr_flags & IFF_UP) == 0 || !ask(SIOCGIFMTU))
-    return {};
+  if (ioctl(socket.get(), SIOCGIFNAME, &request) < 0 || ioctl(socket.get(), SIOCGIFFLAGS, &request) < 0)
+    return std::nullopt;
+  return request;
+}
+
+bool is_up(const std::optional<ifreq>& flags) { return flags && (flags->ifr_flags & IFF_UP) != 0; }
+
+InterfaceState state_of_interface(const FileDescriptor& socket, int interface) noexcept {
+  ifreq request = flags_of_interface(socket, interface).value_or(ifreq{});
+  const auto ask = [&](unsigned long question) { return ioctl(socket.get(), question, &request) == 0; };
+  if (!is_up(request) || !ask(SIOCGIFMTU)) return {};
   InterfaceState state{.is_up = true, .mtu = static_cast<uint32_t>(request.ifr_mtu)};
   if (!ask(SIOCGIFHWADDR)) return {};
   std::memcpy(state.hardware_address.data(), request.ifr_hwaddr.sa_data, state.hardware_address.size());
@@ -129,7 +139,8 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   while (listeners.size() < asked.devices.size()) {
     Channel::Message device = receive_step(*channel_);
     router.devices.push_back({std::move(device.files.at(0)), device.body.at("interface").get<int>()});
-    lan.add_device(router.devices.back().socket.get(), router.devices.back().interface);
+    router.ports.push_back(
+        lan.add_device(router.devices.back().socket.get(), router.devices.back().interface));
     listeners.push_back(std::move(device.files.at(1)));
   }
   lan.begin();
@@ -192,19 +203,25 @@ uint32_t Sandbox::count_cable_places(uint32_t station) const noexcept {
   return std::min<uint32_t>(cables_laid_[station], LanPlace::kLastAttached + 1 - LanPlace::kFirstAttached);
 }
 
-// Asking by a name that is not there would have the kernel look for a module.
-bool Sandbox::is_attached_down(uint32_t station, uint32_t place) const noexcept {
-  const int socket = probes_[station].socket.get();
-  ifreq request{};
-  request.ifr_ifindex = LanPlace{.number = place}.cables_port();
-  return place - LanPlace::kFirstAttached < count_cable_places(station) &&
-         ioctl(socket, SIOCGIFNAME, &request) == 0 && ioctl(socket, SIOCGIFFLAGS, &request) == 0 &&
-         (request.ifr_flags & IFF_NOARP) != 0;
+std::optional<bool> Sandbox::is_attached_up(uint32_t station, uint32_t place) const noexcept {
+  if (place - LanPlace::kFirstAttached >= count_cable_places(station)) return std::nullopt;
+  const std::optional<ifreq> port =
+      flags_of_interface(probes_[station].socket, LanPlace{.number = place}.cables_port());
+  if (!port) return std::nullopt;
+  return (port->ifr_flags & (IFF_UP | IFF_NOARP)) == IFF_UP;
+}
+
+uint32_t Sandbox::place_at_port(uint32_t station, int port) const noexcept {
+  const std::vector<int>& ports = routers_[station].ports;
+  if (const auto found = std::ranges::find(ports, port); found != ports.end())
+    return LanPlace::kFirstDevice + static_cast<uint32_t>(found - ports.begin());
+  return static_cast<uint32_t>(std::max(port - LanPlace{.number = 0}.cables_port(), 0));
 }
 
 InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) const noexcept {
-  const Probe& probe = routers_[station].devices[device];
-  return state_of_interface(probe.socket, probe.interface);
+  const Router& router = routers_[station];
+  if (!is_up(flags_of_interface(probes_[station].socket, router.ports[device]))) return {};
+  return state_of_interface(router.devices[device].socket, router.devices[device].interface);
 }
 
 InterfaceState Sandbox::bridge_of(uint32_t station) const noexcept {
@@ -216,6 +233,11 @@ int Sandbox::number_of_bridge(uint32_t station) const noexcept {
   ifreq request{};
   std::string_view{kLanInterface}.copy(request.ifr_name, IFNAMSIZ - 1);
   return ioctl(probes_[station].socket.get(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0;
+}
+
+bool Sandbox::has_nat(uint32_t station) const {
+  const std::lock_guard lock{asking_router_};
+  return static_cast<bool>(routers_[station].connections);
 }
 
 std::string Sandbox::ask_of_sockets(uint32_t station, std::string_view request) const {

@@ -4,6 +4,15 @@
 #include "model/topology/fleets.hh"
 
 namespace skein {
+
+Ending delivery_of(const RealPacket& packet, RunTime released, uint8_t joined) noexcept {
+  ensure(released >= packet.time, "no packet is released before its time");
+  Ending ending = ending_of(packet, Fate::kDelivered, Detail::kNone);
+  ending.released = released;
+  ending.joined = joined;
+  return ending;
+}
+
 void Accounts::enter(Entry& entry) noexcept {
   const uint64_t count = ++offered_;
   if (entry.id == PacketId{}) entry.id = packet_id(host_, count);
@@ -49,15 +58,7 @@ void Accounts::expire(const RealPacket& packet) noexcept {
 }
 
 void Accounts::deliver(const RealPacket& packet, RunTime released, uint8_t joined) noexcept {
-  ensure(released >= packet.time, "no packet is released before its time");
-  Ending ending = ending_of(packet, Fate::kDelivered, Detail::kNone);
-  ending.released = released;
-  ending.joined = joined;
-  close(ending);
-  const Nanos lateness = released - packet.time;
-  if (lateness > kLateAfter) ++late_releases_;
-  for (Nanos most = max_late_; lateness > most && !max_late_.compare_exchange_weak(most, lateness);) {
-  }
+  close(delivery_of(packet, released, joined));
 }
 
 // Reads the counters in the reverse of the order in which they are incremented, so that no subtotal is seen
@@ -82,10 +83,17 @@ void Accounts::close(const Ending& ending) noexcept {
   recorder_.write(ending);
   ++count_of(ending.fate);
   if (ending.detail == Detail::kEmulator) ++emulator_drops_;
+  if (ending.fate == Fate::kDelivered) count_release(ending.released - ending.due);
   if (!ending.is_late()) return;
   ++late_;
   if (ending.fate != Fate::kDelivered) ++late_drops_;
   if (ending.slip > Nanos{0}) ++slipped_;
+}
+
+void Accounts::count_release(Nanos lateness) noexcept {
+  if (lateness > kLateAfter) ++late_releases_;
+  for (Nanos most = max_late_; lateness > most && !max_late_.compare_exchange_weak(most, lateness);) {
+  }
 }
 
 std::atomic<uint64_t>& Accounts::count_of(Fate fate) noexcept {

@@ -7,6 +7,9 @@
 
 namespace skein {
 
+// The arguments are those of Accounts::deliver().
+Ending delivery_of(const RealPacket& packet, RunTime released, uint8_t joined) noexcept;
+
 // Writes each real packet's Entry and its Ending, and counts their fates. Any thread may call it, and none
 // waits for another.
 class Accounts {
@@ -28,11 +31,13 @@ class Accounts {
   void expire(const RealPacket& packet) noexcept;
   // It was due at packet.time. `joined` is as in Ending.
   void deliver(const RealPacket& packet, RunTime released, uint8_t joined = 0) noexcept;
+  // For a packet whose buffer has gone before its fate was known.
+  void close(const Ending& ending) noexcept;
 
   Totals totals() const;
 
  private:
-  void close(const Ending& ending) noexcept;
+  void count_release(Nanos lateness) noexcept;
   std::atomic<uint64_t>& count_of(Fate fate) noexcept;
 
   const HostId host_;

@@ -5,18 +5,25 @@
 #include <algorithm>
 
 #include "dataplane/access/addresses.hh"
-#include "dataplane/edge/router_questions.hh"
 
 namespace skein {
 
-void DeviceGate::look_at_devices() {
+void DeviceGate::look_at_members() {
+  has_nat_ = sandbox_.has_nat(station_);
   fits_all_ = SIZE_MAX;
   for (size_t device = 0; device < sandbox_.count_devices(station_); ++device)
     fits_all_ = std::min<size_t>(fits_all_, sandbox_.interface_of_device(station_, device).mtu);
+  cables_up_ = cables_down_ = 0;
   for (uint32_t cable = 0; cable < sandbox_.count_cable_places(station_); ++cable) {
-    if (sandbox_.is_attached_down(station_, LanPlace::kFirstAttached + cable)) fits_all_ = 0;
+    if (const std::optional<bool> is_up = sandbox_.is_attached_up(station_, LanPlace::kFirstAttached + cable))
+      ++(*is_up ? cables_up_ : cables_down_);
   }
+  // A NAT still has the connections of a machine that has left.
+  most_cables_ = std::max(
+      {most_cables_, cables_up_ + cables_down_, std::min(sandbox_.count_cable_places(station_), 1U)});
+  if (cables_up_ < most_cables_) fits_all_ = 0;
   if (fits_all_ >= ETH_DATA_LEN) first_fragments_.clear();
+  found_until_ = RunTime::min();
 }
 
 // The NAT joins fragments, so all go where the first does. One that comes before it waits in the endpoint.
@@ -35,44 +42,86 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
   return receiver;
 }
 
-// The member that has taken over that place's address, or else the place itself. An attached machine cannot
-// be asked, so the router is left to look for one that may have moved to another cable.
-uint32_t DeviceGate::successor_of(uint32_t place, const IpAddress& address) const {
-  if (holds_address(sandbox_, station_, {}, address)) return LanPlace::kRouter;
-  for (uint32_t device = 0; device < sandbox_.count_devices(station_); ++device) {
-    const uint32_t other = LanPlace::kFirstDevice + device;
-    if (other == place || !holds_address(sandbox_, station_, device, address)) continue;
-    const InterfaceState heir = sandbox_.interface_of_device(station_, device);
-    if (!heir.is_up) continue;
-    doubt_neighbour_unless(sandbox_, station_, address, heir.hardware_address);
-    return other;
-  }
-  const uint32_t cables = sandbox_.count_cable_places(station_);
-  const int port = cables == 0 ? 0 : port_that_answers(sandbox_, station_, address);
-  for (uint32_t other = LanPlace::kFirstAttached; other < LanPlace::kFirstAttached + cables; ++other) {
-    if (LanPlace{.number = other}.cables_port() == port) return other;
-  }
-  return port == 0 && cables > 1 && place >= LanPlace::kFirstAttached ? LanPlace::kRouter : place;
-}
-
+// A port of a program's own takes everything.
 Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {
-  if (const uint32_t device = place - LanPlace::kFirstDevice; device < sandbox_.count_devices(station_))
-    return refusal_by(sandbox_.interface_of_device(station_, device), bytes);
-  return sandbox_.is_attached_down(station_, place) ? Detail::kEth0Down : Detail::kNone;
+  if (is_device(place))
+    return refusal_by(sandbox_.interface_of_device(station_, place - LanPlace::kFirstDevice), bytes);
+  return sandbox_.is_attached_up(station_, place).value_or(true) ? Detail::kNone : Detail::kEth0Down;
 }
 
-Detail DeviceGate::refusal_by_receiver(std::string_view packet) {
+bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
+  return holds_address(sandbox_, station_, place - LanPlace::kFirstDevice, address);
+}
+
+// Whether the member that last answered for the address would not do so now. A device may also answer for one
+// that is not its own, as a proxy or a bridge does, so its answer to a recent search stands.
+bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
+  return refusal_at(place, 0) != Detail::kNone ||
+         (is_device(place) && !searches_.contains(receiver.key()) && !device_holds(place, receiver.address));
+}
+
+DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTime now) {
   const std::optional<IpSummary> ip = summarise(packet);
-  if (!ip) return Detail::kNone;
+  if (!ip) return {};
   const bool names_device = is_for_lan(packet);
-  const IpAddress receiver = names_device ? ip->destination : receiver_behind_nat(*ip, packet);
-  const std::optional<LanPlace> place = lan_place_at(receiver);
-  if (!place || refusal_at(place->number, packet.size()) == Detail::kNone) return Detail::kNone;
-  const Detail refusal = refusal_at(successor_of(place->number, receiver), packet.size());
-  if (refusal == Detail::kNone) return refusal;
+  const IpAddress address = names_device ? ip->destination : receiver_behind_nat(*ip, packet);
+  const std::optional<LanPlace> place = lan_place_at(address);
+  if (!place) return {};
+  Verdict verdict = judge_by_neighbours({address, place->number}, packet.size(), now);
+  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
-  if (refusal == Detail::kEth0Mtu && packet.size() > sandbox_.bridge_of(station_).mtu) return Detail::kNone;
-  return names_device && has_socket_at_destination(sandbox_, station_, *ip) ? Detail::kNone : refusal;
+  if (verdict.refusal == Detail::kEth0Mtu && packet.size() > sandbox_.bridge_of(station_).mtu) return {};
+  return names_device && has_socket_at_destination(sandbox_, station_, *ip) ? Verdict{} : verdict;
+}
+
+DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now) {
+  // A machine behind a cable can leave with no news of it.
+  constexpr Nanos kAskEvery = std::chrono::seconds{1};
+  if (now >= found_until_) {
+    found_.reset();
+    std::erase_if(searches_, [](const auto& each) { return each.second->is_over(); });
+    found_until_ = now + kAskEvery;
+  }
+  if (found_[receiver.key()]) return {};
+  if (holds_address(sandbox_, station_, {}, receiver.address)) {
+    found_.set(receiver.key());
+    return {};
+  }
+  Neighbour entry = neighbour_on_lan(sandbox_, station_, receiver.address);
+  if (const auto open = searches_.find(receiver.key()); open != searches_.end())
+    open->second->hear(entry, now);
+  if (entry.state == Neighbour::kAnswered) {
+    const int port = port_of_neighbour(sandbox_, station_, entry);
+    const uint32_t place = port == 0 ? receiver.number : sandbox_.place_at_port(station_, port);
+    if (entry.is_fixed || (port != 0 && !is_outdated(place, receiver))) {
+      found_[receiver.key()] = refusal_at(place, kMtu) == Detail::kNone;
+      return {refusal_at(place, bytes)};
+    }
+    doubt_neighbour(sandbox_, station_, receiver.address, entry);
+    entry = {};
+  }
+  return judge_unfound(receiver, entry, bytes, now);
+}
+
+// An attached machine cannot be asked what addresses it has, so any may be behind a cable that is up.
+DeviceGate::Verdict DeviceGate::judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes,
+                                              RunTime now) {
+  const bool is_owner_down = refusal_at(receiver.number, 0) != Detail::kNone;
+  bool may_be_down = is_owner_down || cables_down_ > 0, may_be_up = cables_up_ > 0;
+  for (uint32_t place = LanPlace::kFirstDevice; fits_all_ < kMtu && is_device(place); ++place) {
+    if (!device_holds(place, receiver.address)) continue;
+    const Detail refusal = refusal_at(place, bytes);
+    if (refusal == Detail::kEth0Mtu) return {refusal};
+    (refusal == Detail::kNone ? may_be_up : may_be_down) = true;
+  }
+  if (is_owner_down && !may_be_up) return {Detail::kEth0Down};
+
+  std::shared_ptr<NeighbourSearch>& search = searches_[receiver.key()];
+  if (!search || search->is_over()) {
+    const Detail detail = may_be_down ? Detail::kEth0Down : Detail::kNoRoute;
+    search = std::make_shared<NeighbourSearch>(sandbox_, station_, receiver.address, entry, detail, now);
+  }
+  return {search->refusal(), search};
 }
 
 }  // namespace skein

@@ -1,22 +1,35 @@
 #pragma once
 
-#include "apps/sandbox/sandbox.hh"
+#include <bitset>
+#include <map>
+#include <memory>
+
+#include "apps/sandbox/lan.hh"
 #include "base/fate.hh"
-#include "dataplane/packet/ip_packet.hh"
+#include "dataplane/edge/neighbour_search.hh"
 
 namespace skein {
 
-// Refuses the packets that an endpoint would only pass on to a device, or an attached machine, whose
-// interface cannot take them. While every device can take a packet, it costs two comparisons. For one thread
-// at a time.
+// Judges the packets that an endpoint would only pass on to its LAN. One is refused if the member that it is
+// for cannot take it. If the endpoint has yet to find that member, the packet's row waits for the search.
+//
+// While every member can take a packet, one for the endpoint or a device costs a few comparisons. For one
+// thread at a time.
 class DeviceGate {
  public:
+  struct Verdict {
+    Detail refusal = Detail::kNone;
+    std::shared_ptr<NeighbourSearch> search;
+  };
+
   // `station` is that of the endpoint's first link.
   DeviceGate(const Sandbox& sandbox, uint32_t station) : sandbox_(sandbox), station_(station) {}
 
-  Detail refusal_of(std::string_view packet, uint64_t interfaces_version) {
-    if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_devices();
-    return packet.size() <= fits_all_ ? Detail::kNone : refusal_by_receiver(packet);
+  Verdict judge(std::string_view packet, uint64_t interfaces_version, RunTime now) {
+    if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
+    const bool fits = packet.size() <= fits_all_;
+    const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : fits || !has_nat_;
+    return is_sure ? Verdict{} : judge_by_receiver(packet, now);
   }
 
  private:
@@ -25,16 +38,35 @@ class DeviceGate {
     IpAddress source, receiver;
   };
 
-  void look_at_devices();
+  struct Receiver {
+    IpAddress address;
+    uint32_t number = 0;
+
+    size_t key() const { return number + (address.version == IpVersion::k6 ? kLanSize : 0); }
+  };
+
+  bool is_device(uint32_t place) const {
+    return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
+  }
+  void look_at_members();
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
-  uint32_t successor_of(uint32_t place, const IpAddress& address) const;
   Detail refusal_at(uint32_t place, size_t bytes) const;
-  Detail refusal_by_receiver(std::string_view packet);
+  bool device_holds(uint32_t place, const IpAddress& address) const;
+  bool is_outdated(uint32_t place, const Receiver& receiver) const;
+  Verdict judge_by_receiver(std::string_view packet, RunTime now);
+  Verdict judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now);
+  Verdict judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes, RunTime now);
 
   const Sandbox& sandbox_;
   const uint32_t station_;
   std::optional<uint64_t> asked_in_;
-  size_t fits_all_ = 0;                         // Bytes.
+  size_t fits_all_ = 0;  // Bytes.
+  bool has_nat_ = false;
+  uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
+  // Both by Receiver::key(). Those that took any packet, when last asked about, and each one's latest search.
+  std::bitset<2 * kLanSize> found_;
+  std::map<size_t, std::shared_ptr<NeighbourSearch>> searches_;
+  RunTime found_until_{};
   std::vector<FirstFragment> first_fragments_;  // The oldest first.
 };
 

@@ -73,15 +73,17 @@ IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSum
   return ip.destination;
 }
 
-// The station's entry, and its hardware address, which is empty if there is none.
-std::pair<ndmsg, std::string> neighbour_on_lan(const Sandbox& sandbox, uint32_t station,
-                                               const IpAddress& address) {
-  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = sandbox.number_of_bridge(station)};
-  const std::string body = std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
-  const std::string entry = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
-  if (entry.size() < sizeof header) return {};
-  return {header_at<ndmsg>(entry),
-          std::string{raw_netlink::find(std::string_view{entry}.substr(sizeof header), NDA_LLADDR)}};
+std::string neighbour_named(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                            uint8_t flags) {
+  const ndmsg header{
+      .ndm_family = family_of(address), .ndm_ifindex = sandbox.number_of_bridge(station), .ndm_flags = flags};
+  return std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
+}
+
+Neighbour::State neighbours_state(uint16_t kernels) {
+  if (kernels == NUD_NONE) return Neighbour::kUnasked;
+  if (kernels == NUD_INCOMPLETE) return Neighbour::kAsking;
+  return kernels == NUD_FAILED ? Neighbour::kFailed : Neighbour::kAnswered;
 }
 
 }  // namespace
@@ -129,25 +131,37 @@ bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_
       std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
   const std::string route =
       sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
-  return route.size() >= sizeof(rtmsg) && header_at<rtmsg>(route).rtm_type == RTN_LOCAL;
+  const unsigned type =
+      route.size() < sizeof(rtmsg) ? unsigned{RTN_UNSPEC} : header_at<rtmsg>(route).rtm_type;
+  return type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
 }
 
-void doubt_neighbour_unless(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
-                            const HardwareAddress& expected) {
-  auto [header, hardware] = neighbour_on_lan(sandbox, station, address);
-  if (hardware.empty() || hardware == bytes_of(expected) || (header.ndm_state & NUD_PERMANENT) != 0) return;
-  header.ndm_state = NUD_NONE;
-  const std::string body = std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
-  sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, body));
+Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
+  const std::string answer = sandbox.ask_of_routes(
+      station, {}, raw_netlink::request(RTM_GETNEIGH, 0, neighbour_named(sandbox, station, address, 0)));
+  if (answer.size() < sizeof(ndmsg)) return {};
+  const auto header = header_at<ndmsg>(answer);
+  const std::string_view attributes = std::string_view{answer}.substr(sizeof header);
+  const std::string_view questions = raw_netlink::find(attributes, NDA_PROBES);
+  return {.state = neighbours_state(header.ndm_state),
+          .is_fixed = (header.ndm_state & (NUD_PERMANENT | NUD_NOARP)) != 0,
+          .flags = header.ndm_flags,
+          .questions = questions.size() < sizeof(uint32_t) ? 0 : header_at<uint32_t>(questions),
+          .hardware_address = std::string{raw_netlink::find(attributes, NDA_LLADDR)}};
 }
 
-int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
-  const std::string body =
-      std::string{bytes_of(ndmsg{.ndm_family = AF_BRIDGE})} +
-      raw_netlink::attribute(NDA_LLADDR, neighbour_on_lan(sandbox, station, address).second) +
-      raw_netlink::number(NDA_MASTER, sandbox.number_of_bridge(station));
-  const std::string entry = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
-  return entry.size() < sizeof(ndmsg) ? 0 : header_at<ndmsg>(entry).ndm_ifindex;
+void doubt_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                     const Neighbour& entry) {
+  const std::string unasked = neighbour_named(sandbox, station, address, entry.flags);
+  sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, unasked));
+}
+
+int port_of_neighbour(const Sandbox& sandbox, uint32_t station, const Neighbour& entry) {
+  const std::string body = std::string{bytes_of(ndmsg{.ndm_family = AF_BRIDGE})} +
+                           raw_netlink::attribute(NDA_LLADDR, entry.hardware_address) +
+                           raw_netlink::number(NDA_MASTER, sandbox.number_of_bridge(station));
+  const std::string found = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
+  return found.size() < sizeof(ndmsg) ? 0 : header_at<ndmsg>(found).ndm_ifindex;
 }
 
 }  // namespace skein

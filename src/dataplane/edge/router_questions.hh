@@ -13,15 +13,28 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
 // Whether a socket waits for it at that very address, as a transparent proxy's does at a device's.
 bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
 
-// Whether that device, or else the station itself, now takes the address for its own.
+// Whether that device, or else the station itself, now takes the address for its own, or for a broadcast.
 bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
                    const IpAddress& address);
 
-// Has the station ask again who has the address, if it remembers any hardware address but that one.
-void doubt_neighbour_unless(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
-                            const HardwareAddress& expected);
+// The station's entry for an address on its LAN.
+struct Neighbour {
+  enum State : uint8_t { kUnasked, kAsking, kAnswered, kFailed };
 
-// The number of the LAN's port on which the address last answered, or 0.
-int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
+  State state = kUnasked;
+  bool is_fixed = false;   // A program has set it.
+  uint8_t flags = 0;       // The kernel's.
+  uint32_t questions = 0;  // It grows during a round of them.
+  std::string hardware_address;
+};
+
+Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
+
+// Has the station ask again who has the address.
+void doubt_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                     const Neighbour& entry);
+
+// The number of the LAN's port on which it was last heard, or 0.
+int port_of_neighbour(const Sandbox& sandbox, uint32_t station, const Neighbour& entry);
 
 }  // namespace skein

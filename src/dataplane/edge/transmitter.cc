@@ -17,6 +17,8 @@ constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
 // How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
 constexpr Nanos kLookEvery = std::chrono::microseconds{100};
 static_assert(SendTick::kTick <= kLookEvery);
+// A search lasts 3 s if nobody answers.
+constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
 // send one by one. Otherwise it sees the very packets that were sent.
 constexpr size_t kBacklogToJoin = 16;
@@ -89,8 +91,10 @@ RunTime Transmitter::turn(RunTime now) {
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
-  return std::min(tick_.first_from(timers_.first().time),
-                  with_untaken_.empty() ? kNever : tick_.last_by(now + kLookEvery));
+  if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
+  return std::min({tick_.first_from(timers_.first().time),
+                   with_untaken_.empty() ? kNever : tick_.last_by(now + kLookEvery),
+                   searches_.empty() ? kNever : next_search_look_});
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -132,7 +136,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
   SegmentRun run = first_run_of(ready, due_by - tick_.length());
-  const Detail refusal = refusal_on_arrival(place, run.first(), due_by);
+  auto [refusal, search] = judge_arrival(place, run.first(), due_by);
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
@@ -142,7 +146,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
     ready.pop_front();
     destination.refusing_since = kNever;
   } else if (destination.sender.send(share_.station_at(place), destination.interface.hardware_address, run)) {
-    note_send(place, ready, run, time_handed_over(destination.sender, now, system_now));
+    note_send(place, ready, run, time_handed_over(destination.sender, now, system_now), std::move(search));
     destination.refusing_since = kNever;
   } else {
     retry_or_drop(destination, ready, now);
@@ -151,11 +155,12 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   return true;
 }
 
-Detail Transmitter::refusal_on_arrival(size_t place, std::string_view packet, RunTime now) {
+DeviceGate::Verdict Transmitter::judge_arrival(size_t place, std::string_view packet, RunTime now) {
   // Only this host knows whether anything has been attached.
-  if (is_for_lan(packet) && !setup_.sandbox.has_lan(share_.station_at(place))) return Detail::kNoRoute;
+  if (is_for_lan(packet) && !setup_.sandbox.has_lan(share_.station_at(place))) return {Detail::kNoRoute};
   const Detail own = refusal_by_interface(place, packet.size(), now);
-  return own != Detail::kNone ? own : destinations_[place].devices.refusal_of(packet, interfaces_version_);
+  if (own != Detail::kNone) return {own};
+  return destinations_[place].devices.judge(packet, interfaces_version_, now);
 }
 
 // Applications may change their interface at any time. News of a change comes a little after it, so a kernel
@@ -185,17 +190,18 @@ RunTime Transmitter::time_handed_over(const PacketSender& sender, RunTime began,
 }
 
 void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run,
-                            RunTime written) {
-  await_taking(place, {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written});
+                            RunTime written, std::shared_ptr<NeighbourSearch> search) {
+  await_taking(place,
+               {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written, std::move(search)});
   for (size_t left = run.size(); left > 0; --left, ready.pop_front())
     destinations_[place].unrecorded.push_back(std::move(ready.front()));
 }
 
-void Transmitter::await_taking(size_t place, const Send& send) {
+void Transmitter::await_taking(size_t place, Send send) {
   Destination& destination = destinations_[place];
   if (destination.untaken.empty()) with_untaken_.push_back(place);
   ++destination.uncounted;
-  destination.untaken.push_back(send);
+  destination.untaken.push_back(std::move(send));
 }
 
 void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now) {
@@ -248,15 +254,27 @@ size_t Transmitter::count_in_backlog(size_t place, size_t most) {
 void Transmitter::record_releases(Destination& destination, size_t sends) {
   for (; sends > 0; --sends, destination.untaken.pop_front()) {
     const Send& send = destination.untaken.front();
+    const auto joined = static_cast<uint8_t>(send.packets > 1 ? send.packets : 0);
+    if (send.search && !send.search->has_rows()) searches_.push_back(send.search);
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
       const RunTime released = setup_.clock.is_skipping() ? packet.time : send.released;
-      setup_.accounts.deliver(packet, released, static_cast<uint8_t>(send.packets > 1 ? send.packets : 0));
+      send.search ? send.search->add(packet, released, joined)
+                  : setup_.accounts.deliver(packet, released, joined);
       if (setup_.pcap == nullptr) continue;
       const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
       setup_.pcap->capture(endpoint, released, packet.bytes());
     }
   }
+}
+
+void Transmitter::follow_searches(RunTime now) {
+  next_search_look_ = now + kLookAtSearchesEvery;
+  std::erase_if(searches_, [&](const std::shared_ptr<NeighbourSearch>& search) {
+    search->look(now);
+    if (search->is_over()) search->write_rows(setup_.accounts);
+    return search->is_over();
+  });
 }
 
 // Stations that are behind take turns, so that one's bulk flow does not delay the others.
@@ -266,6 +284,10 @@ void Transmitter::refresh(size_t place) {
 }
 
 void Transmitter::abandon() {
+  for (const std::shared_ptr<NeighbourSearch>& search : std::exchange(searches_, {})) {
+    search->end(setup_.clock.now());
+    search->write_rows(setup_.accounts);
+  }
   while (timers_.first().time != kNever) {
     const size_t place = timers_.first().place;
     std::deque<RealHandle>& all = destinations_[place].queue.ready(kNever, SIZE_MAX);

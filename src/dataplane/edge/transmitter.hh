@@ -52,7 +52,8 @@ class Transmitter final : public Task {
     size_t packets = 0;
     size_t least_bytes = 0;  // That the kernel counts for it.
     RunTime written{};
-    RunTime released{};  // The last time at which its station may not have taken it.
+    RunTime released{};                       // The last time at which its station may not have taken it.
+    std::shared_ptr<NeighbourSearch> search;  // Null unless its packets' rows depend on one.
   };
 
   struct Destination {
@@ -77,17 +78,19 @@ class Transmitter final : public Task {
   void keep(RealHandle packet);
   void send_answers();
   bool release_to(size_t place, RunTime due_by);
-  Detail refusal_on_arrival(size_t place, std::string_view packet, RunTime now);
+  DeviceGate::Verdict judge_arrival(size_t place, std::string_view packet, RunTime now);
   Detail refusal_by_interface(size_t place, size_t bytes, RunTime now);
   RunTime time_handed_over(const PacketSender& sender, RunTime began,
                            std::chrono::system_clock::time_point system_began) const;
-  void note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written);
-  void await_taking(size_t place, const Send& send);
+  void note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written,
+                 std::shared_ptr<NeighbourSearch> search);
+  void await_taking(size_t place, Send send);
   void retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now);
   void record_taken();
   size_t count_taken(size_t place);
   size_t count_in_backlog(size_t place, size_t most);
   void record_releases(Destination& destination, size_t sends);
+  void follow_searches(RunTime now);
   void refresh(size_t place);
   void abandon();
 
@@ -103,7 +106,9 @@ class Transmitter final : public Task {
   TimerTree timers_;
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
-  std::vector<size_t> with_untaken_;  // Places in `destinations_`.
+  std::vector<size_t> with_untaken_;                        // Places in `destinations_`.
+  std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
+  RunTime next_search_look_ = RunTime::min();
 };
 
 }  // namespace skein

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "dataplane/access/accounts.hh"
+#include "dataplane/edge/router_questions.hh"
+
+namespace skein {
+
+// One round of an endpoint's questions for an address on its LAN, by ARP or neighbour discovery. Its kernel
+// keeps the packets for that address meanwhile, and discards them if nobody answers, so their rows wait here.
+// For one thread at a time.
+class NeighbourSearch {
+ public:
+  // `entry` is the endpoint's, just before it gets the first packet. `if_unanswered` is the packets' detail.
+  NeighbourSearch(const Sandbox& sandbox, uint32_t station, const IpAddress& address, const Neighbour& entry,
+                  Detail if_unanswered, RunTime now);
+
+  bool is_over() const { return outcome_.has_value(); }
+  // Unless the kernel may have no room for another packet. It would discard an earlier one.
+  Detail refusal() const;
+
+  void hear(const Neighbour& entry, RunTime now);
+  void look(RunTime now);
+  // An answer that has not come by now is too late.
+  void end(RunTime now);
+
+  // For a packet that the endpoint has taken. The arguments are those of Accounts::deliver().
+  void add(const RealPacket& packet, RunTime released, uint8_t joined);
+  bool has_rows() const { return !rows_.empty(); }
+  // Requires is_over().
+  void write_rows(Accounts& accounts);
+
+ private:
+  struct Row {
+    Ending answered, unanswered;
+  };
+
+  const Sandbox& sandbox_;
+  const uint32_t station_;
+  const IpAddress address_;
+  const Detail if_unanswered_;
+  const RunTime began_;
+  std::optional<uint32_t> questions_;  // Once the kernel has been seen to ask.
+  std::optional<Detail> outcome_;
+  size_t kernels_bytes_ = 0;
+  std::vector<Row> rows_;
+};
+
+}  // namespace skein
