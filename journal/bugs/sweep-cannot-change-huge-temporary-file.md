@@ -13,5 +13,7 @@
 | [Try the run again](sweep-maps-stale-temporary-file.md) with a copy of the file that it wanted | A refused write leaves nothing in the layer that names the file |
 | A sparse stand-in, and another try if it is opened | A program that only reads would get zeros, and could pass them on to a folder that runs share |
 | A copy of the file's attributes alone, with `metacopy=on` | The kernel refuses that option in a user namespace |
+| A lease on the file, and a copy when a writer breaks it | Only the file's owner, or root, may take a lease |
+| A warning whenever such a file has no copy | Anybody's file would put it on every sweep of the machine |
 
 **Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`.

@@ -20,14 +20,6 @@ def test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping(skein):
 
 
 @open_bug("sweep-maps-stale-temporary-file")
-def test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping(skein):
-    give(skein, "deep/state", "old").chmod(0o444)
-    give(skein, "map.py", MAP_THEN_WRITE.replace("os.write", "os.chmod('deep/state', 0o644); os.write"))
-    [apps] = sweep(skein, "/usr/bin/python3 -S map.py", seeds="1")
-    assert (apps / "app.out").read_text() == "new\n"
-
-
-@open_bug("sweep-maps-stale-temporary-file")
 def test_a_change_shows_through_a_hard_link_in_a_temporary_folder(skein):
     with tempfile.TemporaryDirectory(dir=skein.folder.parent) as folder:
         skein.prefix = ["env", f"TMPDIR={folder}"]

@@ -1,6 +1,7 @@
 """A sweep's run finds its scratch files to be ordinary ones, and all that it changes there is kept."""
 
 import os
+import re
 import tempfile
 from pathlib import Path
 
@@ -39,6 +40,54 @@ def test_a_change_shows_through_an_earlier_mapping(any_user):
     assert kept(apps) == {"deep/state": "new"}
 
 
+def test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping(any_user):
+    give(any_user, "deep/state", "old").chmod(0o444)
+    give(any_user, "map.py", MAP_THEN_WRITE.replace("os.write", "os.chmod('deep/state', 0o644); os.write"))
+    [apps] = sweep(any_user, "/usr/bin/python3 -S map.py", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n"
+
+
+def named_as_stale(skein, command, *options):
+    """The old files that a sweep of one run warns of."""
+    app = {"name": "app", "on": "london", "start": "0.1 s", "command": command}
+    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
+    said = skein("sweep", file, "--out", "study", *options, expect=FINISHED).stderr
+    lists = re.findall(r"changed or removed the old (.*)\. If it also", said)
+    return {Path(name).name for names in lists for name in re.split(", | and ", names)}
+
+
+@pytest.mark.parametrize("afterwards", [":", "mv deep/state moved", "rm -r deep; mkdir deep"])
+def test_a_run_that_may_have_read_old_bytes_is_not_counted_in_silence(any_user, temporary, afterwards):
+    give(any_user, temporary / "deep/state", "old")
+    script = give(any_user, "map.py", MAP_THEN_WRITE)
+    command = f"cd {temporary}; /usr/bin/python3 -S {script}; {afterwards}"
+    assert named_as_stale(any_user, command) == {"state"}
+
+
+def test_ignored_files_and_links_between_the_folders_are_warned_of_too(any_user):
+    with tempfile.TemporaryDirectory(dir=any_user.folder.parent) as folder:
+        os.chmod(folder, 0o777)
+        any_user.environment["TMPDIR"] = folder
+        Path(folder, "second").hardlink_to(give(any_user, "linked", "old"))
+        give(any_user, "ignored", "old").chmod(0o444)
+        give(any_user, Path(folder, os.fsdecode(b"\xff\n")), "old")
+        command = f"chmod 644 ignored; echo new | tee linked ignored {folder}/??"
+        named = named_as_stale(any_user, command, "--ignore", "ignored")
+    assert len(named) == 3 and {"linked", "ignored"} < named
+
+
+def test_changes_that_leave_no_old_bytes_behind_get_no_warning(any_user, temporary):
+    for name in "watched", "__pycache__/old.pyc", temporary / "read", temporary / "touched":
+        give(any_user, name, "old")
+    os.link(give(any_user, temporary / "first", "old"), temporary / "second")
+    give(any_user, temporary / "empty", "")
+    command = (
+        f"echo new | tee watched new; mv new __pycache__/old.pyc; cd {temporary};"
+        "cat read; touch touched; echo new | tee first empty fresh"
+    )
+    assert named_as_stale(any_user, command) == set()
+
+
 def test_a_change_shows_through_a_hard_link(any_user, temporary):
     own = give(any_user, "deep/first", "old\n")
     os.link(own, any_user.folder / "second")
@@ -66,11 +115,11 @@ def test_a_file_that_keeps_its_size_and_date_is_kept(any_user):
 
 
 def test_a_renamed_folder_is_kept_as_the_run_saw_it(any_user):
-    """Read-only files are not copied beforehand."""
+    """Ignored files are not copied beforehand."""
     for name in "a/one", "a/gone", "a/b/two", "a/c/three", "a/d/four", "a/e/five", "back/six":
         give(any_user, name, name).chmod(0o444)
     command = "mv a z; rm -rf z/gone z/d; mkdir z/d; mv z/b z/y; mv z/c x; mv back away; mv away back"
-    [apps] = sweep(any_user, command, seeds="1")
+    [apps] = sweep(any_user, command, "--ignore", "a", "--ignore", "back", seeds="1")
     assert kept(apps) == {
         "z/one": "a/one",
         "z/y/two": "a/b/two",

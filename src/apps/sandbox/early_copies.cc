@@ -17,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uintmax_t kMostCopiedEarly = 256 << 20;
+// These have room of their own, and little, since a large one is usually an input.
+constexpr uintmax_t kMostReadOnly = 32 << 20;
 
 // An overlay holds the original of each copy, so a host that removed one to make room would gain none.
 bool is_a_store(const std::vector<fs::path>& entries) {
@@ -46,19 +48,25 @@ void link_again(const FileDescriptor& overlay, const fs::path& copied, const fs:
 }  // namespace
 
 EarlyCopies::EarlyCopies(const ScratchSpec& spec, Of which, uintmax_t room)
-    : spec_(spec), which_(which), bytes_left_(std::min(room, kMostCopiedEarly)), looks_left_(kMostLooks) {}
+    : spec_(spec),
+      which_(which),
+      bytes_left_(std::min(room, kMostCopiedEarly)),
+      read_only_bytes_left_(std::min(room / 8, kMostReadOnly)),
+      looks_left_(kMostLooks) {}
 
 void EarlyCopies::make(const FileDescriptor& original, const fs::path& place) {
-  std::vector<File> files = writable_files(original, place);
+  std::vector<File> files = files_below(original, place);
   std::ranges::sort(files, {}, [](const File& file) {
     return std::pair{file.names.size() == 1, file.bytes};
   });
   const FileDescriptor overlay = hold_place(place);
-  for (const auto& [bytes, names] : files) {
-    if (bytes > bytes_left_ || (names.size() == 1 && may_change_outside(place / names.front()))) continue;
+  for (const auto& [bytes, names, is_read_only] : files) {
+    uintmax_t& room = is_read_only ? read_only_bytes_left_ : bytes_left_;
+    if (bytes > room || ((is_read_only || names.size() == 1) && may_change_outside(place / names.front())))
+      continue;
     if (!opens_for(O_RDONLY, original, names.front()) || !opens_for(O_WRONLY, overlay, names.front()))
       continue;
-    bytes_left_ -= bytes;
+    room -= bytes;
     for (const fs::path& name : std::span{names}.subspan(1)) link_again(overlay, names.front(), name);
   }
 }
@@ -69,8 +77,8 @@ bool EarlyCopies::may_change_outside(const fs::path& file) const {
 }
 
 // Of the shallowest entries.
-std::vector<EarlyCopies::File> EarlyCopies::writable_files(const FileDescriptor& original,
-                                                           const fs::path& place) {
+std::vector<EarlyCopies::File> EarlyCopies::files_below(const FileDescriptor& original,
+                                                        const fs::path& place) {
   std::vector<File> files;
   std::map<std::pair<dev_t, ino_t>, size_t> positions;
   std::vector<fs::path> names = {"."};
@@ -89,9 +97,11 @@ std::vector<EarlyCopies::File> EarlyCopies::writable_files(const FileDescriptor&
       if (at > 0 && (is_output_of_skein(inside) || is_a_store(inside))) continue;
       looks_left_ -= inside.size();
       std::ranges::move(inside, std::back_inserter(names));
-    } else if (S_ISREG(status.st_mode) && (status.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0) {
+    } else if (S_ISREG(status.st_mode)) {
       const auto [known, is_new] = positions.try_emplace({status.st_dev, status.st_ino}, files.size());
-      if (is_new) files.push_back({.bytes = static_cast<uintmax_t>(status.st_size)});
+      if (is_new)
+        files.push_back({.bytes = static_cast<uintmax_t>(status.st_size),
+                         .is_read_only = (status.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0});
       files[known->second].names.push_back(name);
     }
   }

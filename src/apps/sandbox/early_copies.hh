@@ -25,14 +25,15 @@ class EarlyCopies {
   struct File {
     uintmax_t bytes = 0;
     std::vector<std::filesystem::path> names;
+    bool is_read_only = false;  // A run can still make it writable.
   };
 
   bool may_change_outside(const std::filesystem::path& file) const;
-  std::vector<File> writable_files(const FileDescriptor& original, const std::filesystem::path& place);
+  std::vector<File> files_below(const FileDescriptor& original, const std::filesystem::path& place);
 
   const ScratchSpec& spec_;
   Of which_;
-  uintmax_t bytes_left_;
+  uintmax_t bytes_left_, read_only_bytes_left_;
   size_t looks_left_;
 };
 

@@ -27,6 +27,7 @@ class Scratch {
   // Moves the files that were made or changed in the working folder to scratch@HOST in the output folder, and
   // those in the temporary folders to scratch@HOST+tmp, under their whole paths. Each is made only if there
   // are any. Call it once the applications have gone. Returns the first error, having moved all that it can.
+  // scratch@HOST+uncopied lists any changed_without_copies().
   std::error_code keep(const FileDescriptor& layers, HostId host) const;
 
  private:
@@ -34,6 +35,9 @@ class Scratch {
   std::filesystem::path working_folder_;
   ScratchSpec spec_;
 };
+
+// What those lists name, in a result's folder.
+std::vector<std::string> uncopied_files_in(const std::filesystem::path& result);
 
 // A sandbox's, for an outsider to share.
 struct LentScratch {
