@@ -80,6 +80,8 @@ enum class Rule : uint8_t {
                       // one.
   kHolesOfPings,      // Round trips have holes of their own, beside other columns.
   kHolesOfOneWay,     // A hole may follow a row in which only one direction is down.
+  kPaceOfMergedLogs,  // Where several loggers' rows are merged, the fastest sets the pace.
+  kPingsAsDue,        // A ping that was due while the link was up is missed, whatever rows lie between.
   kQueueOfLastRow,    // A trace's last rate sizes the queue once it holds, and counts in no mean.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.

@@ -378,6 +378,26 @@ def test_the_balancer_parts_a_few_large_flows_for_one_destination(ring, flows, s
     assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_the_balancer_parts_large_flows_on_links_that_events_have_slowed(ring, seed):
+    slowed = [
+        {"at": "0 s", "link": [f"r/0/{n}", f"r/0/{(n + 1) % 12}"], "rate": "10 Mbit/s"} for n in range(12)
+    ]
+    ring.settings |= {
+        "duration": "800 ms",
+        "isl": {"rate": "20 Gbit/s"},
+        "record": {},
+        "seed": seed,
+        "events": slowed,
+    }
+    senders = [f"e{number}" for number in range(4)]
+    ring.settings["endpoints"] = [{"name": name, "satellite": "r/0/0"} for name in senders]
+    ring.settings["endpoints"].append({"name": "b", "satellite": "r/0/4"})
+    ring.route(balance=True, period="100 ms")
+    result = ring.send([packet for name in senders for packet in stream(name, "b", 2_500_000, 800 * MS)])
+    assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
+
+
 @pytest.mark.parametrize("split", ["flow", "packet"])
 @pytest.mark.parametrize("busy", [60, 120])
 def test_ties_do_not_thin_load_along_a_balanced_path(ring, split, busy):

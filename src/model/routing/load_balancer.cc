@@ -20,6 +20,8 @@ constexpr int kRounds = 4;
 // For finding where traffic lies, and again for moving it: about 0.1 s. It is a count, so that no answer
 // depends on a clock.
 constexpr uint64_t kMostWork = 600'000;
+// Slow buckets make no more flows than this count as large. Each takes work of its own.
+constexpr size_t kMostLargeFlows = 2000;
 // Of route tables. They take about half as long to solve.
 constexpr size_t kMostEntries = 20'000'000;
 
@@ -36,6 +38,18 @@ std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, 
   return exits;
 }
 
+// The least rate of a flow whose draws do not even out: a slice of the slowest bucket that is in use.
+double large_flow_bps(const Scenario& scenario, const NetworkView& view, std::vector<double> flows_bps) {
+  const double by_settings = kSlice * std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps,
+                                                scenario.gateway.bucket.rate_bps});
+  double bps = by_settings;
+  for (const LinkLoad& load : view.loads)
+    if (load.rate_bps > 0) bps = std::min(bps, kSlice * static_cast<double>(load.rate_bps));
+  if (flows_bps.size() <= kMostLargeFlows) return bps;
+  std::ranges::nth_element(flows_bps, flows_bps.begin() + kMostLargeFlows, std::greater{});
+  return std::clamp(flows_bps[kMostLargeFlows] + 1, bps, by_settings);
+}
+
 // With terminals where they will be when the answer holds. The largest come first.
 std::vector<Commodity> commodities_of(const Network& network, const NetworkView& view) {
   const Slot& slot = *view.ahead.slot;
@@ -50,14 +64,18 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
   };
   std::ranges::sort(flows, {}, identity);
   const Scenario& scenario = network.scenario();
-  const double large_bps = kSlice * std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps,
-                                              scenario.gateway.bucket.rate_bps});
-  std::vector<Commodity> all;
+  std::vector<double> flows_bps;
   for (auto next = flows.begin(); next != flows.end();) {
-    const FlowLoad& flow = *next;
+    const FlowLoad flow = flows[flows_bps.size()] = *next;
     uint64_t bytes = 0;
     for (; next != flows.end() && identity(*next) == identity(flow); ++next) bytes += next->bytes;
-    const double bps = 8 * static_cast<double>(bytes) / to_seconds(view.span);
+    flows_bps.push_back(8 * static_cast<double>(bytes) / to_seconds(view.span));
+  }
+  flows.resize(flows_bps.size());
+  const double large_bps = large_flow_bps(scenario, view, flows_bps);
+  std::vector<Commodity> all;
+  for (size_t at = 0; const FlowLoad& flow : flows) {
+    const double bps = flows_bps[at++];
     if (all.empty() || all.back().destination != flow.to)
       all.push_back({.destination = flow.to, .exits = exits_to(network, slot, flow.to)});
     Commodity& own = all.back();

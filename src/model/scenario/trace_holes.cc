@@ -57,6 +57,22 @@ std::optional<Nanos> HoleFinder::hidden_pace() const {
   return 10 * in_pace >= 9 * steps.size() && 2 * of_multiple[1] >= most ? std::optional{pace} : std::nullopt;
 }
 
+std::optional<Nanos> HoleFinder::merged_pace() const {
+  HoleFinder fastest;
+  for (unsigned bit = 1; bit <= UINT8_MAX; bit *= 2) {
+    HoleFinder own;
+    for (const Entry& row : rows_)
+      if ((row.filled & bit) != 0) own.add(row);
+    if (own.rows_.size() > fastest.rows_.size()) fastest = std::move(own);
+  }
+  const auto with_values = std::ranges::count_if(rows_, [](const Entry& row) { return row.filled != 0; });
+  if (5 * std::ssize(fastest.rows_) > 4 * with_values) return std::nullopt;
+  if (const std::optional<Nanos> pace = fastest.hidden_pace()) return pace;
+  const std::vector<Nanos> steps = fastest.sorted_steps();
+  if (steps.empty() || !are_steady(steps)) return std::nullopt;
+  return step_at_percentile(steps, 50);
+}
+
 void HoleFinder::heed_working_ways() {
   for (Entry& row : rows_) {
     if (row.kind == Row::kDown && row.has_working_way) row.kind = Row::kWorking;
@@ -89,12 +105,41 @@ std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) co
   return found;
 }
 
-std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated) const {
+// A ping that was due while the link was down tells nothing. Any other makes a hole from when the link came
+// up until the next is due.
+void HoleFinder::add_missed_pings(const Hole& gap, std::vector<Hole>& found) const {
+  const Nanos step = gap.usual_step;
+  const auto is_down = [](const Entry& row) { return row.kind == Row::kDown; };
+  const auto is_up = [](const Entry& row) { return row.kind == Row::kWorking; };
+  const auto last = std::ranges::lower_bound(rows_, gap.end, {}, &Entry::time);
+  auto row = std::prev(std::ranges::upper_bound(rows_, gap.start, {}, &Entry::time));
+  while (row != rows_.begin() && row->kind == Row::kEmpty) --row;
+  while (row < last && (row = std::find_if(row, last, is_up)) != last) {
+    Hole hole = gap;
+    hole.start = std::max(row->time, gap.start);
+    row = std::find_if(row, last, is_down);
+    const Nanos up_until = row == last ? gap.end : row->time;
+    // The ping that ends the gap may be a little late.
+    const Nanos last_due =
+        gap.start + (std::min(up_until, gap.end - step / 2) - Nanos{1} - gap.start) / step * step;
+    if (last_due < hole.start) continue;
+    if (row != last) hole.end = std::min(gap.end, std::max(up_until, last_due + step));
+    hole.is_last &= row == last;
+    if (!found.empty() && found.back().end >= hole.start) {
+      hole.start = found.back().start;
+      found.pop_back();
+    }
+    found.push_back(hole);
+  }
+}
+
+std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated, bool as_due) const {
   HoleFinder pings;
   bool some_lack = false;
   for (Entry row : rows_) {
     some_lack |= row.lacks_ping && row.kind == Row::kWorking;
     row.sets_pace = !row.lacks_ping && row.kind != Row::kEmpty;
+    if (as_due && row.kind == Row::kDown) row.kind = Row::kWorking;
     // Other rows only tell when the link goes down or comes back, and when the log starts and ends.
     const bool is_turn = row.lacks_ping && (pings.rows_.empty() || row.kind != pings.rows_.back().kind);
     if (row.sets_pace || is_turn || row.line == rows_.back().line) pings.add(row);
@@ -105,7 +150,10 @@ std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated) const {
   if (const Entry& first = pings.rows_.front();
       !found.empty() && first.lacks_ping && found.front().line == first.line)
     found.front().start = first.time;
-  return found;
+  if (!as_due) return found;
+  std::vector<Hole> missed;
+  for (const Hole& gap : found) add_missed_pings(gap, missed);
+  return missed;
 }
 
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes) {

@@ -19,6 +19,7 @@ struct Hole {
 
   // Too long for a row that was late, or a packet or two that were lost. Never in a log of uneven steps.
   bool is_long() const;
+  bool operator==(const Hole&) const = default;
 };
 
 class HoleFinder {
@@ -33,6 +34,7 @@ class HoleFinder {
     std::optional<double> ping_number;
     bool sets_pace = true;
     bool has_working_way = false;  // A direction that the trace tells of is not down.
+    uint8_t filled = 0;            // A bit for each series that it has a value for.
   };
 
   void add(const Entry& row) { rows_.push_back(row); }
@@ -44,11 +46,15 @@ class HoleFinder {
   // For that, if so many rows are missing that the median step does not show it. Nearly every step is then a
   // multiple of the shortest, which is still about the most common.
   std::optional<Nanos> hidden_pace() const;
-  // Those of the round trips, at their own pace. None if every row with a value has one.
-  std::vector<Hole> holes_of_pings(bool is_dated) const;
+  // The pace of the series that has most values, if it has one and other loggers' rows lie between its own.
+  std::optional<Nanos> merged_pace() const;
+  // Those of the round trips, at their own pace. None if every row with a value has one. See
+  // Rule::kPingsAsDue.
+  std::vector<Hole> holes_of_pings(bool is_dated, bool as_due) const;
 
  private:
   std::vector<Nanos> sorted_steps() const;
+  void add_missed_pings(const Hole& gap, std::vector<Hole>& found) const;
 
   std::vector<Entry> rows_;
 };

@@ -91,8 +91,11 @@ class TraceRows {
     for (std::optional<Nanos> last; table_.next(); last = table_.time()) {
       if (!last) trace.start = table_.time();
       if (last == table_.time()) table_.fail("this time is not after the row before; give each time once");
-      bool has_value = has_round_trip_ = false;
-      for (TraceLane& lane : lanes) has_value = add(lane, trace.start) || has_value;
+      has_round_trip_ = false;
+      uint8_t filled = 0;
+      for (TraceLane& lane : lanes)
+        filled = static_cast<uint8_t>(2 * filled + (add(lane, trace.start) ? 1 : 0));
+      const bool has_value = filled != 0;
       const bool is_down = std::ranges::any_of(lanes, &TraceLane::is_down);
       using Row = HoleFinder::Row;
       const bool lacks_ping = has_value && delay == kRoundTrip && !has_round_trip_;
@@ -100,14 +103,14 @@ class TraceRows {
                  !has_value ? Row::kEmpty
                  : is_down  ? Row::kDown
                             : Row::kWorking,
-                 lacks_ping, parse_number(table_.text(kPingNumber)), true, has_working_way(lanes)});
+                 lacks_ping, parse_number(table_.text(kPingNumber)), true, has_working_way(lanes), filled});
       if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
     }
     for (LinkTrace* const way : {&trace.up, &trace.down}) way->replaces_loss = way->loss.holds_throughout();
     if (lanes[0].has_shares) trace.up.mean_share = trace.up.rate_bps.mean();
     if (lanes[1].has_shares) trace.down.mean_share = trace.down.rate_bps.mean();
     const std::vector<Hole> unanswered =
-        trace.up.delay_ns.empty() ? std::vector<Hole>{} : holes.holes_of_pings(table_.dates().has_value());
+        trace.up.delay_ns.empty() ? std::vector<Hole>{} : holes_of_pings(holes);
     if (holes_are_outages && !unanswered.empty() && file_.applies(Rule::kHolesOfPings)) {
       trace.up.loss = with_outages(trace.up.loss, up.loss, unanswered);
       trace.down.loss = with_outages(trace.down.loss, down.loss, unanswered);
@@ -124,17 +127,36 @@ class TraceRows {
                                     ? holes.hidden_pace()
                                     : std::nullopt;
     if (pace && !file_.applies(Rule::kPaceOfLossyLogs)) pace.reset();
-    std::vector<Hole> found = holes.holes(trace.dates.has_value(), pace);
-    holes.heed_working_ways();
-    if (std::vector<Hole> all = holes.holes(trace.dates.has_value(), pace);
-        all.size() > found.size() && file_.applies(Rule::kHolesOfOneWay))
-      found = std::move(all);
-    trace.holes = std::make_shared<const std::vector<Hole>>(std::move(found));
+    trace.holes = std::make_shared<const std::vector<Hole>>(holes_of_rows(holes, pace));
     for (const ColumnSurvey& column : table_.survey()) trace.headings.push_back(column.heading);
     return trace;
   }
 
  private:
+  std::vector<Hole> holes_of_pings(const HoleFinder& finder) {
+    const bool is_dated = table_.dates().has_value();
+    std::vector<Hole> as_due = finder.holes_of_pings(is_dated, true),
+                      plain = finder.holes_of_pings(is_dated, false);
+    const bool may_differ = file_.follows(Rule::kHolesOfPings) && as_due != plain;
+    return may_differ && file_.applies(Rule::kPingsAsDue) ? std::move(as_due) : std::move(plain);
+  }
+
+  std::vector<Hole> holes_of_rows(HoleFinder& finder, std::optional<Nanos> pace) {
+    const bool is_dated = table_.dates().has_value();
+    std::vector<Hole> found = finder.holes(is_dated, pace);
+    if (const std::optional<Nanos> own = found.empty() ? std::nullopt : finder.merged_pace()) {
+      if (std::vector<Hole> fewer = finder.holes(is_dated, own);
+          fewer.size() < found.size() && file_.applies(Rule::kPaceOfMergedLogs)) {
+        found = std::move(fewer);
+        pace = own;
+      }
+    }
+    finder.heed_working_ways();
+    std::vector<Hole> all = finder.holes(is_dated, pace);
+    return all.size() > found.size() && file_.applies(Rule::kHolesOfOneWay) ? std::move(all)
+                                                                            : std::move(found);
+  }
+
   size_t delay_column() {
     const std::array delays{kOneWayDelays + 0U, kOneWayDelays + 1U, kOneWayDelays + 2U};
     if (std::ranges::any_of(delays, [&](size_t column) { return table_.is_filled(column); }))

@@ -59,9 +59,54 @@ TEST(RecordedTrace, RowsWithNoRateDoNotSetThePaceOfPings) {
     const bool is_answered = row % 10 == 0 && (row < 200 || row >= 300);
     text += fmt::format("{},{},{}\n", row / 10.0, is_answered ? "40" : "", row >= 200 && row < 250 ? 0 : 50);
   }
-  const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'", text).down_trace.loss;
-  EXPECT_EQ(loss.at(RunTime{}).end, RunTime{26s});
-  EXPECT_EQ(loss.at(RunTime{26s}).end, RunTime{30s});
+  for (const auto& [format, start] : {std::pair{"format=9", 26s}, {"format=10", 25s}}) {
+    const Scenario scenario = scenario_with(kTraced + "trace_holes = 'outage'", text, {{format}});
+    const StepSeries& loss = scenario.endpoints[0].down_trace.loss;
+    EXPECT_EQ(loss.at(RunTime{}).end, RunTime{start});
+    EXPECT_EQ(loss.at(RunTime{start}).end, RunTime{30s});
+  }
+}
+
+TEST(RecordedTrace, ARowWithNoRateAnswersNoPing) {
+  // No ping is answered from 10 s until 15 s.
+  const auto lost_s = [](const auto& has_no_rate) {
+    std::string text = "time_s,rtt_ms,down_mbps\n";
+    for (int row = 0; row < 400; ++row) {
+      const bool is_answered = row % 10 == 0 && (row < 100 || row >= 150);
+      text += fmt::format("{},{},{}\n", row / 10.0, is_answered ? "40" : "", has_no_rate(row) ? 0 : 50);
+    }
+    const StepSeries loss = endpoint_with(kTraced + "loss = 0\ntrace_holes = 'outage'", text).down_trace.loss;
+    return loss.empty() ? 0 : 40 * loss.mean(RunTime{}, RunTime{40s});
+  };
+  EXPECT_NEAR(lost_s([](int row) { return row == 103; }), 5, 1e-6);
+  EXPECT_NEAR(lost_s([](int row) { return row % 10 == 5; }), 5, 1e-6);
+  EXPECT_NEAR(lost_s([](int row) { return row == 110; }), 4.9, 1e-6);
+  EXPECT_NEAR(lost_s([](int row) { return row >= 103 && row < 145; }), 1, 1e-6);
+  EXPECT_NEAR(lost_s([](int row) { return row >= 97 && row < 145; }), 0, 1e-6);
+}
+
+TEST(RecordedTrace, TheStepsBetweenTwoLoggersRowsAreNoHoles) {
+  for (const int after_ms : {50, 100, 200, 250, 300, 500, 800}) {
+    for (const int every : {1, 2, 3, 10}) {
+      SCOPED_TRACE(fmt::format("{} ms after every {}", after_ms, every));
+      const auto merged = [&](int missing) {
+        std::string text = "time_ms,rate_mbps,rtt_ms\n";
+        for (int second = 0; second < 60; ++second) {
+          if (second >= 30 && second < 30 + missing) continue;
+          text += fmt::format("{},20,\n", 1000 * second);
+          if (second % every == 0) text += fmt::format("{},,40\n", 1000 * second + after_ms);
+        }
+        return text;
+      };
+      const std::string keys = kTraced + "loss = 0\ntrace_holes = 'outage'";
+      EXPECT_NO_THROW(traced(merged(0)));
+      EXPECT_EQ(endpoint_with(keys, merged(0)).down_trace.loss.greatest(), 0);
+      const StepSeries loss = endpoint_with(keys, merged(12)).down_trace.loss;
+      ASSERT_FALSE(loss.empty());
+      EXPECT_EQ(loss.mean(RunTime{}, RunTime{29s}), 0);
+      EXPECT_EQ(loss.mean(RunTime{31s}, RunTime{42s}), 1);
+    }
+  }
 }
 
 TEST(RecordedTrace, TheFirstPingsMayGoUnansweredBesideARate) {
@@ -264,10 +309,9 @@ TEST(RecordedLog, ACommaTooManyInEveryRowIsRefusedOnlyIfItMaySplitANumber) {
     EXPECT_THAT(scenario_with(kTraced, text, {{"format=9"}}).warnings, Contains(HasSubstr(cause)));
   }
   for (const char* const text :
-       {"time_s,up_kbps,down_kbps\n0,2,500,\n1,2,50,\n",
-        "time_s,up_kbps,down_kbps\n0,2.0,500,\n", "time_s;up_kbps;down_kbps\n0;2;500;\n",
-        "time_s,up_kbps,down_kbps,\n0,2,500,\n", "time_s,up_kbps,error\n0,2,0,\n",
-        "time_s,up_kbps,note\n0,2,a,\n"})
+       {"time_s,up_kbps,down_kbps\n0,2,500,\n1,2,50,\n", "time_s,up_kbps,down_kbps\n0,2.0,500,\n",
+        "time_s;up_kbps;down_kbps\n0;2;500;\n", "time_s,up_kbps,down_kbps,\n0,2,500,\n",
+        "time_s,up_kbps,error\n0,2,0,\n", "time_s,up_kbps,note\n0,2,a,\n"})
     EXPECT_EQ(traced(text).settings.up.rate_bps, 2000) << text;
 }
 
