@@ -10,6 +10,7 @@ import pytest
 from support.network import needs_delay_line
 from support.program import DEGRADED, FINISHED
 from support.scenario import background_load, endpoint, scenario
+from support.waiting import wait_until
 from test_order import senders_on
 
 pytestmark = pytest.mark.alone
@@ -106,3 +107,28 @@ def test_a_slow_host_is_relieved_after_the_first_is_lost(skein, machines):
     with stalls(lab, "h2"):
         run.wait(DEGRADED)
     assert run.result(DEGRADED).hosts["h2"]["satellites"] == []
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("end", ["eth0", "to-h2"], ids=["from-it", "to-it"])
+def test_a_thin_link_of_a_relieved_host_stops_no_run(skein, machines, end):
+    lab = machines(3)
+    lab.start()
+    places = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
+    settings = scenario(duration="22 s", endpoints=places, **background_load(100_000))
+    run = skein.start_run(settings, *lab.options, "--hosts", 3, "--sync", "exact")
+
+    def limit_to(rate):
+        command = f"/usr/sbin/tc qdisc replace dev {end} root tbf rate {rate} burst 32k latency 100ms"
+        if end == "eth0":
+            skein.spawn([*lab.network.on("h2"), *command.split()], "tc").wait(0)
+        else:
+            lab.network.shell(command)
+
+    skein.wait_for_run_time(run, 0.2, *lab.options)
+    limit_to("4mbit")
+    wait_until(
+        lambda: not skein("status", "--json", *lab.options).json()["hosts"][2]["satellites"], "the relief"
+    )
+    limit_to("0.7mbit")
+    assert run.result().summary["stopped"] is None

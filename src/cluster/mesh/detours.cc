@@ -19,6 +19,10 @@ constexpr size_t kMostDebt = 32 << 20;
 constexpr size_t kPostedPerCopied = 4;
 // The usual wait is a moving average over about this many receipts.
 constexpr int64_t kReceiptsAveraged = 32;
+// Hosts that wait for each other have far fewer messages on their way.
+constexpr uint64_t kMostUntaken = 64;
+// With no detours, receipts are needed only to count those.
+constexpr uint64_t kMessagesPerReceipt = kMostUntaken / 4;
 
 }  // namespace
 
@@ -37,7 +41,8 @@ void Detours::start_frame(Kind kind, HostId to, uint64_t number, std::string& fr
 void Detours::post(HostId to, std::string_view message, Nanos now) {
   Peer& peer = peers_[index_of(to)];
   std::string& frame = peer.posting;
-  start_frame(interval_ ? Kind::kMessageForReceipt : Kind::kMessage, to, peer.posted, frame);
+  const bool wants_receipt = interval_ || (peer.posted + 1) % kMessagesPerReceipt == 0;
+  start_frame(wants_receipt ? Kind::kMessageForReceipt : Kind::kMessage, to, peer.posted, frame);
   frame.append(message);
   Sent kept{now, interval_ ? frame : std::string{}};
   {
@@ -112,7 +117,7 @@ void Detours::tick(Nanos now) {
     // Unless a relay is being tried, a receipt waits so that it can share a write with a message.
     Peer& peer = peers_[host];
     const bool only_direct = peer.receipt_by_way_of == only(static_cast<HostId>(host));
-    if (!only_direct || now >= peer.receipt_owed_since + interval_.value_or(Nanos{0}))
+    if (!only_direct || now >= peer.receipt_owed_since + interval_.value_or(kReceiptWait))
       send_receipts(static_cast<HostId>(host));
     steer(static_cast<HostId>(host), now);
   }
@@ -181,6 +186,11 @@ bool Detours::has_way_round(HostId peer) const {
 bool Detours::has_room_for(HostId peer) const {
   const std::lock_guard lock{mutex_};
   return has_room(peers_[index_of(peer)]);
+}
+
+bool Detours::is_backed_up(HostId peer) const {
+  const std::lock_guard lock{mutex_};
+  return peers_[index_of(peer)].posted - peers_[index_of(peer)].known_taken >= kMostUntaken;
 }
 
 bool Detours::has_room(const Peer& peer) const {

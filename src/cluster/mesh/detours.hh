@@ -28,6 +28,9 @@ class Detours {
   // Hands over the next message from a peer. One that is refused is offered again when it next arrives.
   using Take = std::function<bool(HostId from, std::string_view message)>;
 
+  // Frames are seldom further apart than this, so receipts need no message.
+  static constexpr Nanos kReceiptWait = std::chrono::milliseconds{3};
+
   Detours(HostId self, size_t hosts, Send send, Take take);
 
   // Until this is called, this host's own messages go only the direct way. A receipt waits up to
@@ -47,6 +50,8 @@ class Detours {
   bool has_way_round(HostId peer) const;
   // Whether one more could be, so that it is worth posting even if the peer's connection is full.
   bool has_room_for(HostId peer) const;
+  // Whether so many messages are on their way to it that one more would only wait behind them.
+  bool is_backed_up(HostId peer) const;
 
  private:
   enum class Kind : uint8_t { kMessage, kMessageForReceipt, kReceipt };

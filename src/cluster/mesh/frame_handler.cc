@@ -12,7 +12,8 @@ FrameHandler::FrameHandler(PeerRoster& roster, const RunClock& clock)
           roster.self(), roster.size(),
           [this](HostId to, std::string_view frame) { connection_to(to).queue(frame); },
           [this](HostId from, std::string_view frame) { return take(from, frame); }),
-      frames_(roster.size()) {}
+      frames_(roster.size()),
+      waiting_(roster.size()) {}
 
 // The engine's threads poll the stream thread, so this only paces receipts and detours.
 Nanos FrameHandler::interval() const {
@@ -25,12 +26,22 @@ Connection& FrameHandler::connection_to(HostId peer) {
   return *connection.load();
 }
 
+// A host that does not wait for its peer can make frames faster than a thin link carries them. Marks alone
+// then wait here, where the next frame's replace them, and not in the connection.
 bool FrameHandler::fill(HostId to, Connection&, Occasion occasion) {
   // After a frame this long, more may be waiting.
   constexpr size_t kLongFrame = 64 << 10;
-  std::string& frame = frames_[index_of(to)];
+  std::string &frame = frames_[index_of(to)], &waiting = waiting_[index_of(to)];
   frame.clear();
-  if (PeerPort* const port = port_for(to)) port->collect(to, frame);
+  if (PeerPort* const port = port_for(to)) {
+    port->collect(to, frame);
+    if (frame.empty()) frame = waiting;
+    waiting.clear();
+    if (occasion != Occasion::kLast && port->has_only_marks(frame) && detours_.is_backed_up(to)) {
+      waiting = frame;
+      return false;
+    }
+  }
   if (!frame.empty()) detours_.post(to, frame, own_time());
   if (occasion == Occasion::kLast) detours_.close(to);
   // The relay's connection may have had its turn already.

@@ -16,8 +16,8 @@ class FrameHandler final : public MessageHandler {
  public:
   FrameHandler(PeerRoster& roster, const RunClock& clock);
 
-  // Before the stream threads start. Frames are seldom further apart than this, so receipts need no message.
-  void enable_detours() { detours_.enable(std::chrono::milliseconds{3}); }
+  // Before the stream threads start.
+  void enable_detours() { detours_.enable(Detours::kReceiptWait); }
   // Until then, frames wait in the kernel.
   void set_port(PeerPort& port) { port_ = &port; }
   const PeerPort* port() const { return port_; }
@@ -41,7 +41,8 @@ class FrameHandler final : public MessageHandler {
   std::vector<std::atomic<Connection*>> connections_;  // The roster's, which takes a lock to ask.
   std::atomic<PeerPort*> port_{nullptr};
   Detours detours_;
-  std::vector<std::string> frames_;  // Room for each peer's next.
+  std::vector<std::string> frames_;   // Room for each peer's next.
+  std::vector<std::string> waiting_;  // For each peer, marks that its link has had no room for.
 };
 
 }  // namespace skein

@@ -122,7 +122,7 @@ struct Watermarks {
   Marks progress;
   // And has posted what the windows before this sent to other hosts.
   JointMark posted;
-  // The progress of each other host, as far as its frames have said.
+  // The progress of each other host, as far as its frames have said, or as it is known to send nothing.
   Marks peer_progress;
   // The latest at which it held nothing for others.
   Marks peer_empty_at;

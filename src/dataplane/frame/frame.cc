@@ -61,6 +61,15 @@ void append_real(const RealPacket& packet, Bound bound, std::string& frame) {
 
 void seal_frame(FrameMarks marks, std::string& frame) { frame.replace(0, sizeof marks, bytes_of(marks)); }
 
+bool has_only_marks(std::string_view frame) {
+  static const size_t size = [] {
+    std::string empty;
+    begin_frame_of_short({}, empty);
+    return empty.size();
+  }();
+  return frame.size() == size;
+}
+
 std::optional<FrameMarks> open_frame(std::string_view& frame, PackedCrossings& crossings) {
   FrameMarks marks;
   if (!take_bytes(frame, &marks, sizeof marks) || !crossings.take(frame)) return std::nullopt;

@@ -52,6 +52,7 @@ void begin_frame(std::span<const Crossing> crossings, std::string& frame);
 void begin_frame_of_short(std::span<const ShortCrossing> crossings, std::string& frame);
 void append_real(const RealPacket& packet, Bound bound, std::string& frame);
 void seal_frame(FrameMarks marks, std::string& frame);
+bool has_only_marks(std::string_view frame);
 
 // Replaces `crossings`, and leaves only the queues and real packets in `frame`. Empty if it is malformed.
 std::optional<FrameMarks> open_frame(std::string_view& frame, PackedCrossings& crossings);

@@ -20,6 +20,9 @@ class PeerPort {
   // has been written out. What is not collected waits in bounded queues.
   virtual void collect(HostId to, std::string& frame) = 0;
 
+  // Whether any later frame makes this one needless.
+  virtual bool has_only_marks(std::string_view /*frame*/) const { return false; }
+
   // False if the frame is malformed: cut that peer.
   virtual bool receive(HostId from, std::string_view frame) = 0;
 
@@ -35,7 +38,7 @@ class PeerPort {
   // so.
   virtual bool may_need(HostSet /*peers*/) const noexcept { return true; }
 
-  // Any thread. The least progress that the frames of a peer which is not lost have told of.
+  // Any thread. The least progress that the frames of a peer which may still send packets have told of.
   virtual RunTime peers_progress() const noexcept = 0;
 };
 

@@ -26,6 +26,8 @@ class Border final : public PeerPort {
     output_.collect(to, frame, lock);
   }
 
+  bool has_only_marks(std::string_view frame) const override { return skein::has_only_marks(frame); }
+
   bool receive(HostId from, std::string_view frame) override {
     const std::lock_guard receiving{receiving_[index_of(from)]};
     std::unique_lock lock{mutex_, std::defer_lock};

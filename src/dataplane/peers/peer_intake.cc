@@ -42,6 +42,7 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       duties_(setup.placement.hosts, exchange, watermarks),
       peers_(setup.placement.hosts),
       dealer_(setup, exchange) {
+  for (const HostId host : setup.placement.host_of_endpoint) with_endpoints_ |= only(host);
   Peer& self = peers_[index_of(setup.host)];
   self.marks = self.latest = {kNever, kNever};
   watermarks.peer_progress[index_of(setup.host)].raise_to(kNever);
@@ -215,6 +216,7 @@ RunTime PeerIntake::route_held() {
   return held_.empty() ? earliest_real : std::min(earliest_real, held_.begin()->first);
 }
 
+// An endpoint's packet for a ground link or a server may pass no router, and only progress covers it.
 void PeerIntake::excuse_resting() {
   while (duties_.noted_until() < watermarks_.posted.least() + PeerLookahead::kLongest) {
     const Epoch* const epoch = duty_cursor_.try_at(duties_.noted_until());
@@ -225,6 +227,8 @@ void PeerIntake::excuse_resting() {
   for (HostSet left = duties_.resting(); left != 0; left &= left - 1) {
     Peer& peer = peers_[index_of(lowest_of(left))];
     peer.excused_until = std::max(peer.excused_until, std::min(peer.marks.if_resting, duties_.noted_until()));
+    if (!contains(with_endpoints_, lowest_of(left)))
+      watermarks_.peer_progress[index_of(lowest_of(left))].raise_to(peer.excused_until);
     is_least_stale_ = true;
   }
 }

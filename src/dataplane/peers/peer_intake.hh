@@ -82,6 +82,7 @@ class PeerIntake {
   EpochCursor duty_cursor_;
   Duties duties_;
   std::deque<Peer> peers_;
+  HostSet with_endpoints_ = 0;
   HostSet unsettled_ = 0;                 // Peers whose marks are not their latest.
   FrameMarks least_{Watermarks::kFirst};  // Of all peers.
   bool is_least_stale_ = false;

@@ -21,7 +21,7 @@ class Lab {
  public:
   static constexpr Nanos kStep = 1ms;
 
-  explicit Lab(unsigned hosts) {
+  explicit Lab(unsigned hosts, bool has_detours = true) {
     for (unsigned self = 0; self < hosts; ++self) {
       const auto send = [this, self](HostId to, std::string_view frame) {
         wires_[{self, index_of(to)}].emplace_back(frame);
@@ -31,7 +31,8 @@ class Lab {
         if (!refusing) taken[{index_of(from), self}].emplace_back(message);
         return !refusing;
       };
-      hosts_.emplace_back(static_cast<HostId>(self), hosts, send, take).enable(kStep);
+      hosts_.emplace_back(static_cast<HostId>(self), hosts, send, take);
+      if (has_detours) hosts_.back().enable(kStep);
     }
   }
 
@@ -108,6 +109,29 @@ TEST(Detours, FindTheOneRelayThatCanGetThroughWheneverThatChanges) {
     lab.stalled.erase({open, 1});
     EXPECT_LE(lab.stream({0, 1}, 300), 50);
   }
+}
+
+TEST(Detours, TellOfABackedUpPeerUntilItHasTakenItsMessages) {
+  for (const bool has_detours : {false, true}) {
+    Lab lab{2, has_detours};
+    for (int count = 0; count < 200; ++count) {
+      lab.stream({0, 1}, 1);
+      ASSERT_FALSE(lab.host(0).is_backed_up(HostId{1}));
+    }
+    lab.stalled = {{0, 1}};
+    lab.stream({0, 1}, 64);
+    EXPECT_TRUE(lab.host(0).is_backed_up(HostId{1}));
+    lab.stalled.clear();
+    lab.step(6);
+    EXPECT_FALSE(lab.host(0).is_backed_up(HostId{1}));
+  }
+}
+
+TEST(Detours, DoNotCountWhatARelayHasBroughtAsBackedUp) {
+  Lab lab{3};
+  lab.stalled = {{0, 1}, {1, 0}};
+  lab.stream({0, 1}, 300);
+  EXPECT_FALSE(lab.host(0).is_backed_up(HostId{1}));
 }
 
 TEST(Detours, AvoidARelayThatHasGone) {

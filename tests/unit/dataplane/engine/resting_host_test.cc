@@ -93,6 +93,7 @@ TEST(RestingHost, IsNotWaitedForUntilItHasSatellitesAgain) {
     if (!cluster.carry()) std::this_thread::sleep_for(20us);
   }
   EXPECT_TRUE(has_heard[0] && has_heard[1]);
+  EXPECT_GT(cluster.engines[0].peer_port().peers_progress(), RunTime{1100ms});
   for (int tries = 0; tries < 200; ++tries, std::this_thread::sleep_for(20us)) cluster.carry();
   EXPECT_LE(cluster.engines[0].progress(), RunTime{1300ms});
 
