@@ -26,6 +26,13 @@ HELD = {
     "time": {"dilation": 15},
     "handover": {"outage": "300 ms", "outage_every_slot": True, "during_outage": "hold"},
 }
+VILLAGE = TOWN | {"name": "village", "count": 3, "radius": "5 km"}
+CHAT = {"terminals": [TOWN, VILLAGE], "traffic": [{"from": "town", "to": "village", "rate": "5 Mbit/s"}]}
+CELL = {
+    "terminals": [VILLAGE],
+    "traffic": [DOWN | {"to": "village"}],
+    "cells": [{"members": "village", "up_rate": "12 Mbit/s", "down_rate": "12 Mbit/s"}],
+}
 FORESEEN = {
     "obstructions": {
         "terminals": [TOWN | {"obstructions": [{"azimuth": [270, 90]}]}],
@@ -38,6 +45,18 @@ FORESEEN = {
     "held outages": HELD,
     "held outages that overflow": HELD
     | {"terminals": [TOWN | {"count": 1}], "terminal": {"queue": "300 kB"}},
+    **{
+        f"outages of {least} to {most} at both ends": CHAT
+        | {
+            "time": {"dilation": 15},
+            "handover": {"outage": least, "outage_max": most, "outage_every_slot": True},
+        }
+        for least, most in [("300 ms", "300 ms"), ("50 ms", "600 ms")]
+    },
+    "a cell": CELL,
+    "a cell behind a narrower gateway": CELL | {"gateway": {"antennas": 1, "rate": "10 Mbit/s"}},
+    "a cell behind a wider gateway": CELL | {"gateway": {"antennas": 1, "rate": "16 Mbit/s"}},
+    "a cell behind a lossy gateway": CELL | {"events": [{"at": "0 s", "node": "g", "loss": "75 %"}]},
     "load along a path": ALONG,
     "a flow that is split by packet": TIED | {"routing": TIED["routing"] | {"split": "packet"}},
     **{
@@ -77,6 +96,7 @@ def test_check_foresees(skein, what):
     "cause, settings",
     [
         ("a full managed queue", {"gateway": {"antennas": 1, "rate": "8 Mbit/s", "discipline": "dualpi2"}}),
+        ("long turns in a full cell", CELL | {"terminals": [VILLAGE | {"count": 100}]}),
         ("users that back off", {"traffic": [{"from": "gateway", "to": "town", "model": "web"}]}),
         ("balancing by load", TIED | {"routing": {"balance": True}}),
         ("the controller's answers", {"routing": {"controller": "true"}}),
@@ -86,5 +106,7 @@ def test_check_gives_no_figure_that_only_a_run_can(skein, cause, settings):
     file = skein.write(town(**settings))
     traffic = skein("check", file, "--json").json()["traffic"]
     assert traffic["unforeseen"] == [cause] and traffic["mean_delay_ns"] is None
-    assert (traffic["queue_full"] is None) == (cause != "a full managed queue")
+    assert (traffic["queue_full"] is None) == (
+        cause not in ["a full managed queue", "long turns in a full cell"]
+    )
     assert f"because of {cause}" in skein("check", file).stdout

@@ -17,13 +17,15 @@ double full_wait_s(KnownNetwork known, const Epoch& epoch, uint32_t member, doub
   return std::min(8 * own.bytes_in(own.queue) / served_bps, std::chrono::duration<double>{longest}.count());
 }
 
-// A deep queue takes much of a run to fill, and loses nothing until then. `served` is a share of the offer.
-CellPassage fill_through_run(double served, double full_wait_s, double run_s) {
+// A deep queue takes much of a run to fill, and loses nothing until then.
+CellPassage fill_through_run(const CellPassage& once_full, double full_wait_s, double run_s) {
+  const double served = once_full.share;
   const double held_s = std::min(served * full_wait_s, (1 - served) * run_s);
   const double filling_s = held_s / (1 - served), full_s = served * (run_s - filling_s);
   return {{(filling_s + full_s) / run_s, held_s / served * (filling_s / 2 + full_s) / (filling_s + full_s)},
           held_s,
-          1 - served};
+          1 - served,
+          once_full.turn_s_per_bit};
 }
 
 }  // namespace
@@ -60,6 +62,7 @@ std::unordered_map<uint32_t, CellPassage> pass_through_cells(const Network& netw
           served_bps < offered_bps ? Passage{served_bps / offered_bps, together.wait_s} : Passage{};
       const Passage& passage = is_fair ? fair : together;
       passages[member] = {passage, passage.share * passage.wait_s};
+      if (is_fair && passage.wait_s > 0) passages[member].turn_s_per_bit = 1 / served_bps;
     }
     if (direction == Direction::kDown) continue;
 
@@ -73,7 +76,7 @@ std::unordered_map<uint32_t, CellPassage> pass_through_cells(const Network& netw
       if (passage.share >= 1 || served_bps <= 0) continue;
       const double own_wait_s = full_wait_s(known, epoch, member, served_bps, limiter);
       wait_s = is_fair ? own_wait_s : std::min(wait_s, own_wait_s);
-      passage = fill_through_run(passage.share, wait_s, to_seconds(network.scenario().duration));
+      passage = fill_through_run(passage, wait_s, to_seconds(network.scenario().duration));
       passage.wait_s *= share_full;
     }
   }

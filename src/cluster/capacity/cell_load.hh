@@ -11,6 +11,7 @@ namespace skein {
 struct CellPassage : Passage {
   double held_s = 0;    // The most that the cell holds for a member, as time at the rate that it is offered.
   double unserved = 0;  // The share of the offer that piles up until the queue is full.
+  double turn_s_per_bit = 0;  // Between the turns of a member that fills its queue in a fair cell.
 };
 
 // What one direction of their cells does to members' packets in that epoch, by terminal. `loads` is what each

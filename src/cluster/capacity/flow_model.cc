@@ -41,8 +41,7 @@ class FlowModel::Solver {
         passages_(loads_.size()),
         up_(model.terminal_loads(Direction::kUp)),
         down_(model.terminal_loads(Direction::kDown)),
-        cells_{pass_through_cells(network_, Direction::kUp, epoch, up_),
-               pass_through_cells(network_, Direction::kDown, epoch, down_)} {
+        cells_{pass_through_cells(network_, Direction::kUp, epoch, up_), {}} {
     for (const SampledFlow& sample : samples_) {
       Stream stream{1};
       FlowTotals ignored;
@@ -52,6 +51,9 @@ class FlowModel::Solver {
     follow_paths();
     settle();
     if (back_off()) settle();
+    if (!network_.scenario().cells.empty())
+      cells_[index_of(Direction::kDown)] =
+          pass_through_cells(network_, Direction::kDown, epoch, reaching_cells());
   }
 
   EpochLoad tally(const Placement& placement) const {
@@ -66,7 +68,8 @@ class FlowModel::Solver {
  private:
   // What is left of a flow, part of the way along its route.
   struct Stream {
-    double packets_per_s = 0, propagation_s = 0, wait_s = 0, managed_wait_s = 0;
+    double packets_per_s = 0, propagation_s = 0, wait_s = 0;
+    double managed_wait_s = 0, outage_wait_s = 0;  // Parts of `wait_s`.
 
     void wait(double seconds, const Management& management) {
       wait_s += seconds;
@@ -164,13 +167,54 @@ class FlowModel::Solver {
     return moved_bps <= kTolerance * total_bps;
   }
 
+  // The share of a sample that gets to its last router, between its sender's outages.
+  double share_across(size_t sample) const {
+    if (!routes_[sample].arrives || entering_[sample] <= 0) return 0;
+    double share = entering_[sample] / (1 - gaps_.lost_to_outage(samples_[sample].flow.from));
+    for (const uint32_t bucket : buckets_of(routes_[sample])) {
+      share *= passages_[bucket].share;
+      if (is_link(bucket)) share *= 1 - epoch_.link_loss(bucket - network_.satellites());
+    }
+    return share;
+  }
+
+  // What the network leaves of each member's load. One that no sample is bound for fares as its cell does.
+  std::vector<BucketLoad> reaching_cells() const {
+    struct Sampled {
+      double sent = 0, left = 0;
+    };
+    std::unordered_map<uint32_t, Sampled> members;
+    std::vector<Sampled> cells(network_.scenario().cells.size());
+    for (size_t sample = 0; sample < samples_.size(); ++sample) {
+      const Flow& flow = samples_[sample].flow;
+      const std::optional<uint32_t> cell =
+          is_synthetic_terminal(network_, flow.to) ? cell_of(network_, flow.to) : std::nullopt;
+      if (!cell) continue;
+      const double sent = model_.load_of(flow, samples_[sample].packets_per_s).mean_bps;
+      for (Sampled* sum : {&members[network_.terminal_of(flow.to)], &cells[*cell]}) {
+        sum->sent += sent;
+        sum->left += sent * share_across(sample);
+      }
+    }
+    std::vector<BucketLoad> loads = down_;
+    for (uint32_t cell = 0; cell < cells.size(); ++cell) {
+      for (const uint32_t member : members_of(network_, cell)) {
+        const auto own = members.find(member);
+        const Sampled& sum = own != members.end() ? own->second : cells[cell];
+        if (sum.sent > 0) loads[member] = loads[member].times(sum.left / sum.sent);
+      }
+    }
+    return loads;
+  }
+
   static void thin(Stream& stream, double kept, double& dropped) {
     dropped += stream.packets_per_s * (1 - kept);
     stream.packets_per_s *= kept;
   }
 
   // Returns the share that finds room.
-  double cross_cell(uint32_t terminal, Direction direction, Stream& stream, FlowTotals& totals) const {
+  double cross_cell(const Flow& flow, uint32_t terminal, Direction direction, Stream& stream,
+                    FlowTotals& totals) const {
     const auto found = cells_[index_of(direction)].find(terminal);
     if (found == cells_[index_of(direction)].end()) return 1;
     const CellPassage& passage = found->second;
@@ -178,6 +222,7 @@ class FlowModel::Solver {
     totals.piling_in_cells += stream.packets_per_s * passage.unserved;
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
+    totals.turn_s += stream.packets_per_s * passage.turn_s_per_bit * model_.packet_bits_[flow.entry];
     totals.hops += direction == Direction::kUp ? stream.packets_per_s : 0;
     stream.wait(passage.wait_s, cell_management(network_, epoch_,
                                                 cell_of(network_, network_.terminal_node(terminal)).value()));
@@ -230,9 +275,13 @@ class FlowModel::Solver {
         terminal_limiter(known, now, &epoch_, terminal, direction)};
     const TerminalSettings& settings = network_.terminal_settings(terminal);
     const BucketLoad& load = (direction == Direction::kUp ? up_ : down_)[terminal];
-    if (direction == Direction::kDown) reaching *= cross_cell(terminal, direction, stream, totals);
+    if (direction == Direction::kDown) reaching *= cross_cell(flow, terminal, direction, stream, totals);
     const Passage passage = pass_through(link.limiter, load.times(reaching));
-    const double out_share = gaps_.outage_share(terminal);
+    const double out_share =
+        direction == Direction::kUp
+            ? gaps_.outage_share(terminal)
+            : gaps_.share_into_outage(flow.from, terminal,
+                                      stream.propagation_s + stream.wait_s - stream.outage_wait_s);
     thin(stream, 1 - out_share * (1 - settings.outages.held_share), totals.no_link);
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
@@ -248,14 +297,19 @@ class FlowModel::Solver {
       totals.full_at_terminals += stream.packets_per_s * (1 - held.share);
       thin(stream, held.share, totals.queue_full);
       stream.wait_s += held.wait_s;
+      stream.outage_wait_s += held.wait_s;
     }
     thin(stream, 1 - gaps_.obstructed_share(terminal), totals.no_link);
     thin(stream, 1 - changed.loss.value_or(settings.noise(direction).loss), totals.no_link);
     totals.hops += stream.packets_per_s;
     stream.propagation_s +=
         to_seconds(link.propagation + settings.access_delay + settings.noise(direction).jitter / 2);
-    stream.wait_s += passage.wait_s + model_.packet_bits_[flow.entry] / rate_bps_of(link.limiter);
-    if (direction == Direction::kUp) cross_cell(terminal, direction, stream, totals);
+    double sending_bps = rate_bps_of(link.limiter);
+    if (const std::optional<uint32_t> cell = cell_of(network_, node))
+      sending_bps =
+          std::min(sending_bps, rate_bps_of(cell_limiter(network_, *cell, direction, epoch_.start)));
+    stream.wait_s += passage.wait_s + model_.packet_bits_[flow.entry] / sending_bps;
+    if (direction == Direction::kUp) cross_cell(flow, terminal, direction, stream, totals);
   }
 
   void cross_link(const Flow& flow, uint32_t link, Stream& stream, FlowTotals& totals) const {
@@ -339,7 +393,7 @@ void FlowTotals::add(const FlowTotals& other, double weight) {
         &FlowTotals::full_at_terminals, &FlowTotals::hops, &FlowTotals::propagation_s, &FlowTotals::wait_s,
         &FlowTotals::managed_wait_s, &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells,
         &FlowTotals::queued_s, &FlowTotals::queues, &FlowTotals::long_queued, &FlowTotals::held,
-        &FlowTotals::long_held}) {
+        &FlowTotals::long_held, &FlowTotals::turn_s}) {
     this->*field += other.*field * weight;
   }
 }

@@ -1,6 +1,7 @@
 #include "cluster/capacity/link_gaps.hh"
 
 #include "model/topology/sight_line.hh"
+#include "model/traffic/connections.hh"
 
 namespace skein {
 
@@ -33,6 +34,22 @@ LinkGaps::LinkGaps(const Network& network, const Slot& slot, std::span<const Sam
 
 double LinkGaps::outage_share(uint32_t terminal) const {
   return std::clamp(to_seconds(slot_->outage_end(terminal) - slot_->start) / to_seconds(span_), 0.0, 1.0);
+}
+
+double LinkGaps::lost_to_outage(NodeId sender) const {
+  if (!is_synthetic_terminal(*network_, sender)) return 0;
+  const uint32_t terminal = network_->terminal_of(sender);
+  return outage_share(terminal) * (1 - network_->terminal_settings(terminal).outages.held_share);
+}
+
+// Both outages start with the slot. The receiver's meets what was on its way then, and what leaves in time
+// once the sender's has ended.
+double LinkGaps::share_into_outage(NodeId sender, uint32_t receiver, double way_s) const {
+  const double out = outage_share(receiver), lost = lost_to_outage(sender);
+  if (!is_synthetic_terminal(*network_, sender) || lost >= 1) return out;
+  const double way = std::min(way_s / to_seconds(span_), out);
+  const bool leaves_in_time = outage_share(network_->terminal_of(sender)) <= out - way;
+  return std::min((leaves_in_time ? out - lost : way) / (1 - lost), 1.0);
 }
 
 double LinkGaps::obstructed_share(uint32_t terminal) const {

@@ -91,6 +91,10 @@ void withhold_unforeseen(const Scenario& scenario, const Survey& found, Json& tr
   constexpr double kNegligible = 0.02;
   if (flows.managed_wait_s > kNegligible * (flows.propagation_s + flows.wait_s))
     withhold("a full managed queue", {"mean_delay_ns"});
+  // A fluid has no turns. A member's queue holds whole packets, and each waits a whole round of the others'.
+  constexpr double kLongTurn = 0.1;
+  if (flows.turn_s > kLongTurn * (flows.propagation_s + flows.wait_s))
+    withhold("long turns in a full cell", {"mean_delay_ns"});
 }
 
 Json traffic_json(const Scenario& scenario, const Survey& found) {
