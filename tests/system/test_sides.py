@@ -4,6 +4,7 @@ import signal
 import time
 
 import pytest
+from support.network import needs_delay_line
 from support.program import DEGRADED, INCOMPLETE
 from support.scenario import PLACES, endpoint, scenario
 from support.trial import Trial
@@ -106,6 +107,22 @@ def test_a_majority_that_has_finished_stays_up(machines, restarts):
     result = trial.finish(DEGRADED if restarts else INCOMPLETE)
     assert result.lost_hosts == {"h0"}
     assert "skein event" in [change["by"] for change in result.scenario["changes"]]
+
+
+@needs_delay_line
+@pytest.mark.slow
+def test_a_slow_client_keeps_a_majority_that_has_finished_up(machines):
+    """An application keeps h0 in the run. The client's calls take longer than it first waits."""
+    cluster = machines(3)
+    trial = Trial(cluster, 600, grace="300 s", apps=[{"on": "london", "command": "trap '' INT; sleep 600"}])
+    run = cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)["run"]
+    trial.cut(["h0"], ["h1", "h2"])
+    assert trial.ask_status_at_deadline() == {"h0"}
+    trial.run.signal(signal.SIGINT)
+    for name in "h1", "h2":
+        wait_until(lambda: f"{run} has ended" in cluster.hosts[name].output, f"{name} to finish")
+    cluster.network.delay(["client"], 0.25)
+    assert trial.ask_status_at_deadline() == {"h0"}
 
 
 def test_a_host_stays_down_once_the_log_has_routed_round_it(machines):

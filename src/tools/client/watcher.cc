@@ -33,7 +33,7 @@ void refuse_several(const std::vector<std::string>& runs) {
 }
 
 std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
-  if (std::optional<Status> status = ask_present_host()) return status;
+  if (std::optional<Status> status = ask_present_host(timeout_.client_patience())) return status;
 
   for (int tries = 1;; ++tries) {
     std::optional<Status> status = survey(on_wait);
@@ -43,12 +43,13 @@ std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
     out_of_reach_ = status->out_of_reach;
     others_.take_survey(run_, replies_);
     // Waiting for a silent host has made that status stale, and it had no word from any other side.
+    const Nanos patience = tries < kMostSurveys ? timeout_.client_patience() : HostDirectory::kAnswerWithin;
     try {
-      channel_ = directory_.connect(host_, timeout_.client_patience());
+      channel_ = directory_.connect(host_, patience);
     } catch (const WireError&) {
       channel_.reset();
     }
-    if (std::optional<Status> fresh = ask_present_host()) return fresh;
+    if (std::optional<Status> fresh = ask_present_host(patience)) return fresh;
     passed_on_ = 0;
     if (status->out_of_reach.empty() || tries == kMostSurveys) return status;
   }
@@ -65,19 +66,19 @@ std::optional<Status> Watcher::survey(const std::function<void()>& on_wait) {
   return status;
 }
 
-std::optional<Status> Watcher::ask_present_host() {
+std::optional<Status> Watcher::ask_present_host(Nanos patience) {
   if (!channel_) return std::nullopt;
   try {
-    Status status = ask_with_other_sides();
+    Status status = ask_with_other_sides(patience);
     const auto is_going = [&] { return is_ours(status) && status.is_running(); };
     // It has heard nothing earlier by which to tell a slow side from a dead one.
     if (is_going() && counted_.empty() && others_.wait_for_silent_ones(directory_, status))
-      status = ask_status();
+      status = ask_status(patience);
     if (const std::optional<size_t> better = is_going() ? better_host(status) : std::nullopt) {
-      channel_ = directory_.connect(*better, timeout_.client_patience());
+      channel_ = directory_.connect(*better, patience);
       host_ = *better;
       out_of_reach_.clear();
-      status = ask_with_other_sides();
+      status = ask_with_other_sides(patience);
     }
     if (is_going()) {
       counted_ = status.counted;
@@ -115,14 +116,14 @@ std::optional<size_t> Watcher::better_host(const Status& status) {
   return best;
 }
 
-Status Watcher::ask_with_other_sides() {
-  const Status status = ask_status();
-  return is_ours(status) && others_.ask_after(directory_, status) ? ask_status() : status;
+Status Watcher::ask_with_other_sides(Nanos patience) {
+  const Status status = ask_status(patience);
+  return is_ours(status) && others_.ask_after(directory_, status) ? ask_status(patience) : status;
 }
 
-Status Watcher::ask_status() {
+Status Watcher::ask_status(Nanos patience) {
   const AskStatus request{run_, others_.words(), counted_};
-  const Reply reply{channel_->ask<Status>(request, timeout_.client_patience())};
+  const Reply reply{channel_->ask<Status>(request, patience)};
   passed_on_ = 0;
   for (const Progress& word : request.others) passed_on_ |= only(word.facts.host);
   others_.take(host_, reply);

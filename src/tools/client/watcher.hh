@@ -44,10 +44,10 @@ class Watcher {
   const std::vector<Reply>& replies() const { return replies_; }
 
  private:
-  std::optional<Status> ask_present_host();
+  std::optional<Status> ask_present_host(Nanos patience);
   std::optional<size_t> better_host(const Status& status);
-  Status ask_with_other_sides();
-  Status ask_status();
+  Status ask_with_other_sides(Nanos patience);
+  Status ask_status(Nanos patience);
   std::optional<Status> survey(const std::function<void()>& on_wait);
   std::optional<Status> choose_host(Nanos patience);
   bool is_ours(const Status& status) const {
