@@ -74,10 +74,10 @@ class Lab:
         self.cables.append(cable)
         return cable
 
-    def wired(self, place=100):
+    def wired(self, place=100, preparation=""):
         """A veth leaves checksums out and sends segments joined, as a card may receive them."""
         phone = self.container()
-        self.machine(f"ip link add spare up type veth peer wire netns {phone.pid}")
+        self.machine(f"ip link add spare up type veth peer wire netns {phone.pid}; {preparation}")
         assert f"use 10.16.0.{place}/24" in self.attach("--interface", "spare").stdout
         phone(configure("wire", place))
         assert phone(f"{ASK} 10.0.0.2") == f"10.16.0.{place}"
@@ -252,7 +252,7 @@ def test_what_the_cable_has_no_room_for_has_rows(skein, lab):
     assert {row["detail"] for row in rows if row["fate"] != "delivered"} == {"emulator"}
 
 
-def overflow_with_joined_pairs(lab, phone):
+def overflow_with_joined_pairs(lab, phone, size=20):
     """Returns how many segments were sent."""
     sends = min(int(Path("/proc/sys/net/core/rmem_max").read_text()), 64 << 20) // 200
     pairs = f"""
@@ -260,20 +260,33 @@ import socket
 own = socket.socket(type=socket.SOCK_DGRAM)
 own.setsockopt(socket.SOL_UDP, 103, 10)  # UDP_SEGMENT
 for _ in range({sends}):
-    own.sendto(bytes(20), ("10.0.0.99", 9))
+    own.sendto(bytes({size}), ("10.0.0.99", 9))
 """
     while_paused(lab.cables[0], lambda: phone(python(pairs)))
     wait_until(lambda: lab.machine("awk 'NR > 1 { print $7 }' /proc/net/packet") == "0", "an empty socket")
-    return 2 * sends
+    return size // 10 * sends
 
 
 @pytest.mark.slow
-def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab):
-    sent = overflow_with_joined_pairs(lab, lab.wired())
+@pytest.mark.parametrize("queue", ["", "ingress", "clsact"])
+def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab, queue):
+    sent = overflow_with_joined_pairs(lab, lab.wired(preparation=queue and f"tc qdisc add dev spare {queue}"))
     skein("stop", expect=None)
     assert sent <= len(lab.run.result(DEGRADED).packets) < sent + 200, "the phone sends a few of its own"
     lab.cables[0].wait()
-    assert "ingress" not in lab.machine("tc qdisc")
+    assert lab.machine("tc qdisc show dev spare ingress").split()[1:2] == queue.split()
+    assert not lab.machine("tc filter show dev spare ingress")
+
+
+@pytest.mark.slow
+def test_what_is_sent_to_a_wire_is_not_counted_as_lost_from_it(skein, lab):
+    filters = (f"tc filter add dev spare {side} u32 match u32 0 0" for side in ("ingress", "egress"))
+    phone = lab.wired(preparation=f"tc qdisc add dev spare clsact; {';'.join(filters)}")
+    on(skein, "a", "sh", "-ec", f"{BURST} 10.16.0.100 2000 20; ping -c 1 -W 30 10.16.0.100")
+    sent = overflow_with_joined_pairs(lab, phone, size=10)
+    skein("stop", expect=None)
+    assert sent <= len(lab.run.result(DEGRADED).packets) < sent + 200, "the phone sends a few of its own"
+    lab.cables[0].wait()
 
 
 @pytest.mark.parametrize("checksums", ["udpcsum", "noudpcsum"])

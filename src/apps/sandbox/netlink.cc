@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <netlink/netlink.h>
 #include <netlink/route/addr.h>
+#include <netlink/route/classifier.h>
 #include <netlink/route/link/veth.h>
 #include <netlink/route/neighbour.h>
 #include <netlink/route/qdisc.h>
@@ -186,7 +187,15 @@ std::optional<uint64_t> Netlink::count_ingress(int interface) {
   const auto all = own(listed, nl_cache_free);
   rtnl_qdisc* const found = rtnl_qdisc_get_by_parent(listed, interface, TC_H_INGRESS);
   if (found == nullptr) return std::nullopt;
-  return rtnl_tc_get_stat(reinterpret_cast<rtnl_tc*>(own(found, rtnl_qdisc_put).get()), RTNL_TC_PACKETS);
+  const auto queue = own(found, rtnl_qdisc_put);
+  auto* const settings = reinterpret_cast<rtnl_tc*>(found);
+  if (std::string_view{rtnl_tc_get_kind(settings)} == "clsact") {
+    const uint32_t egress = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS);
+    if (rtnl_cls_alloc_cache(socket_.get(), interface, egress, &listed) < 0 ||
+        nl_cache_is_empty(own(listed, nl_cache_free).get()) == 0)
+      return std::nullopt;
+  }
+  return rtnl_tc_get_stat(settings, RTNL_TC_PACKETS);
 }
 
 std::optional<InterfaceReport> Netlink::report_on(int interface) {

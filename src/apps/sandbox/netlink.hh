@@ -58,7 +58,8 @@ class Netlink {
   void set_queue_length(int interface, uint32_t frames);
   // The machine's default queue may drop frames, or pace them, and no count of the interface's shows that.
   void remove_queue(int interface);
-  // The packets that its ingress queue has seen, modulo 2^32. Nothing if it has none.
+  // The packets that its ingress queue has seen, modulo 2^32. Nothing if it has none, or one that also counts
+  // what is sent.
   std::optional<uint64_t> count_ingress(int interface);
   // Nothing if it is no longer there.
   std::optional<InterfaceReport> report_on(int interface);

@@ -31,12 +31,14 @@ bool change_ingress_queue(uint16_t type, uint16_t flags, int interface) {
                         raw_netlink::text(TCA_KIND, "ingress"));
 }
 
-// The kernel passes over a queue that has no filter.
-void add_idle_filter(int interface) {
-  const std::string no_keys = raw_netlink::attribute(TCA_U32_SEL, std::string(sizeof(tc_u32_sel), '\0'));
-  change_ingress(RTM_NEWTFILTER, NLM_F_CREATE,
-                 {.tcm_ifindex = interface, .tcm_parent = kIngressHandle, .tcm_info = htons(ETH_P_ALL)},
-                 raw_netlink::text(TCA_KIND, "u32") + raw_netlink::nest(TCA_OPTIONS, no_keys));
+// The kernel passes over a queue that has no filter. Its rank is one that nobody else is likely to use.
+bool change_idle_filter(uint16_t type, uint16_t flags, int interface, const std::string& options = {}) {
+  constexpr uint32_t kRank = 0xff5e;
+  return change_ingress(type, flags,
+                        {.tcm_ifindex = interface,
+                         .tcm_parent = TC_H_MAKE(kIngressHandle, TC_H_MIN_INGRESS),
+                         .tcm_info = TC_H_MAKE(kRank << 16, htons(ETH_P_ALL))},
+                        raw_netlink::text(TCA_KIND, "u32") + options);
 }
 
 }  // namespace
@@ -44,16 +46,20 @@ void add_idle_filter(int interface) {
 SegmentCounter::SegmentCounter(int interface)
     : interface_(interface),
       has_own_queue_(change_ingress_queue(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL, interface)) {
-  if (has_own_queue_) add_idle_filter(interface);
+  const std::string no_keys = raw_netlink::attribute(TCA_U32_SEL, std::string(sizeof(tc_u32_sel), '\0'));
+  change_idle_filter(RTM_NEWTFILTER, NLM_F_CREATE, interface, raw_netlink::nest(TCA_OPTIONS, no_keys));
   at_start_ = Netlink{}.count_ingress(interface).value_or(at_start_);
 }
 
 SegmentCounter::~SegmentCounter() {
+  change_idle_filter(RTM_DELTFILTER, 0, interface_);
   if (has_own_queue_) change_ingress_queue(RTM_DELQDISC, 0, interface_);
 }
 
-uint64_t SegmentCounter::count() const {
-  return std::max(Netlink{}.count_ingress(interface_).value_or(0), at_start_) - at_start_;
+uint64_t SegmentCounter::count() {
+  const std::optional<uint64_t> now = Netlink{}.count_ingress(interface_);
+  if (!now) at_start_ = UINT64_MAX;
+  return std::max(now.value_or(0), at_start_) - at_start_;
 }
 
 }  // namespace skein
