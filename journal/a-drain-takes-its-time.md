@@ -13,4 +13,4 @@ Packets cross tens of full queues, in real time.
 | **Move the run clock on** | At first this was thought to break [promise 1](../docs/promises.md#1-never-early). But every application has ended before the drain begins, so nobody can get a packet early |
 
 **Chosen.** Once a host's engine is 5 s past the closing of its endpoints, the host keeps its run clock 200 ms ahead of the engine. Each host decides that alone: it goes on waiting for its peers' watermarks, in loose order too, so every fate and due time is still the model's.
-From then on nothing counts as late, and a packet's release is its due time, as offline. Ordinary drains are far shorter than 5 s, and keep their measured times.
+From then on nothing gets any later: a packet's release is its due time, as offline, or [the start of the skipping](bugs/late-packets-on-time-in-a-long-drain.md) if it was due before that. Ordinary drains are far shorter than 5 s, and keep their measured times.

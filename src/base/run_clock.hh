@@ -18,9 +18,10 @@ class RunClock {
   virtual Nanos lead_over(HostId) const noexcept { return error_bound(); }
   // How far it is certainly behind that host's. What that host timed is late by this much more than it seems.
   virtual Nanos lag_behind(HostId) const noexcept { return Nanos{0}; }
-  // Whether it has begun to skip ahead, to end a long drain. No application is left by then, and as in an
-  // offline run, nothing is late.
-  virtual bool is_skipping() const noexcept { return false; }
+  // Its reading as it began to skip ahead, to end a long drain, or kNever. No application is left by then,
+  // and as in an offline run, nothing gets any later.
+  virtual RunTime skips_from() const noexcept { return kNever; }
+  bool is_skipping() const noexcept { return skips_from() != kNever; }
 };
 
 // A run clock for a host that has no other to agree with.

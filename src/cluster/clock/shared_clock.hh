@@ -19,13 +19,13 @@ class SharedClock final : public RunClock {
   Nanos error_bound() const noexcept override { return error_bound_; }
   Nanos lead_over(HostId host) const noexcept override { return std::max(lead_now(host), Nanos{0}); }
   Nanos lag_behind(HostId host) const noexcept override { return std::max(-lead_now(host), Nanos{0}); }
-  bool is_skipping() const noexcept override { return is_skipping_; }
+  RunTime skips_from() const noexcept override { return skips_from_; }
 
   Nanos shared_time() const noexcept;
   void set_zero(Nanos zero) noexcept { zero_ = zero; }
   // For one thread.
   void skip_to(RunTime time) noexcept {
-    is_skipping_ = true;
+    if (!is_skipping()) skips_from_ = now();
     zero_ = std::min(zero_.load(), shared_time() - time.time_since_epoch());
   }
 
@@ -45,7 +45,7 @@ class SharedClock final : public RunClock {
   std::atomic<Nanos> origin_{};
   std::atomic<Nanos> slew_{};
   std::atomic<Nanos> zero_{Nanos::max() / 2};
-  std::atomic<bool> is_skipping_{false};
+  std::atomic<RunTime> skips_from_{kNever};
 
   // These change far more often, and must not take that cache line from the workers.
   alignas(64) std::atomic<Nanos> error_bound_{};

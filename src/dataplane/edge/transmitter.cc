@@ -258,7 +258,7 @@ void Transmitter::record_releases(Destination& destination, size_t sends) {
     if (send.search && !send.search->has_rows()) searches_.push_back(send.search);
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
-      const RunTime released = setup_.clock.is_skipping() ? packet.time : send.released;
+      const RunTime released = std::min(send.released, std::max(packet.time, setup_.clock.skips_from()));
       send.search ? send.search->add(packet, released, joined)
                   : setup_.accounts.deliver(packet, released, joined);
       if (setup_.pcap == nullptr) continue;

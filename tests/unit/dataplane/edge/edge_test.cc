@@ -40,8 +40,9 @@ class ManualClock final : public RunClock {
  public:
   RunTime now() const noexcept override { return time; }
   Nanos error_bound() const noexcept override { return error; }
+  RunTime skips_from() const noexcept override { return first_skip; }
 
-  std::atomic<RunTime> time{RunTime{}};
+  std::atomic<RunTime> time{RunTime{}}, first_skip{kNever};
   std::atomic<Nanos> error{0ns};
 };
 
@@ -437,6 +438,20 @@ TEST_F(EdgeTest, APacketFromAnotherHostIsHeldForTheClockError) {
   clock_.time = RunTime{12ms};
   wait_until([&] { return edge_->totals().real.delivered == 1; });
   EXPECT_EQ(edge_->totals().real_late, 1);
+}
+
+TEST_F(EdgeTest, APacketThatWasLateWhenTheClockBeganToSkipStaysSo) {
+  start("echo >/dev/udp/b/9; echo >/dev/udp/b/9");
+  RealHandle late = next_injected(), skipped = next_injected();
+  skipped->reached = skipped->time += 40ms;
+  clock_.first_skip = RunTime{30ms};
+  clock_.time = RunTime{90ms};
+  edge_->arrive(std::move(late));
+  edge_->arrive(std::move(skipped));
+  wait_until([&] { return edge_->totals().real.delivered == 2; });
+  edge_->finish();
+  EXPECT_EQ(std::tuple(records_.endings.at(0).lateness(), records_.endings.at(1).lateness()),
+            std::tuple(20ms, 0ms));
 }
 
 TEST_F(EdgeTest, NothingIsReleasedAfterALongPause) {
