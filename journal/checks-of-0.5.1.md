@@ -40,7 +40,7 @@ Again, most finds in the fixes were caused by them. The repairs of those, and th
 - `buckets.csv` has rows twice after a partition, and loses rows at a move. `nodes.csv` seems to count rerouted packets twice.
 - `hops.csv` shows packets leaving a gateway that is down, after a `delay` ends.
 - `synthetic.skipped` lacks a lost host's share, and `apps` its unfinished applications. A server's notice was missing after a cut.
-- One overloaded run in loose order had 39 `delivered` packets that its probe never got. Three runs differed from their replays after a takeover.
+- One overloaded run in loose order had 39 `delivered` packets that its probe never got. That is [now fixed](bugs/late-packets-on-time-in-a-long-drain.md). Three runs differed from their replays after a takeover.
 - With `split = "packet"`, users' goodput changed by a factor of 0.5 to 6, and was not compared with Linux again.
 - 20,000 overlapping ramps on one satellite take 28 s for a run of 400 s, and 8,000 take 4 s for 160 s.
 

@@ -13,6 +13,6 @@ The neighbours' table alone would not do: while skein drops the packets, the end
 
 **Cost.** A packet that a device refuses costs one netlink request for each member of its LAN.
 
-**What is left.** skein looks for a successor only while the first owner refuses a packet. So one for an address that a device has taken from another that is up is `delivered`, even if the taker is down. So is one for an IPv6 address that the taker has only on `lo`.
+**What was left.** skein looked for a successor only while the first owner refused a packet. [A later fix](delivered-to-nobody-on-a-lan.md) replaces that.
 
 **Tests.** `test_an_address_may_be_taken_over_from_a_device_that_is_down` in `tests/system/test_devices.py`, and `test_an_attached_machine_may_take_over_the_address_of_one_that_is_down` in `test_attach.py`.

@@ -11,6 +11,6 @@ We weighed taking the port itself down. But the bridge would then lose its carri
 
 **Cost.** One or two more sockets for an endpoint that gets a cable.
 
-**What is left.** A packet that is released while the news crosses the cable is judged by the old state. Of a wire's carrier, the news can be 50 ms later still. skein knows an attached machine only by the addresses that the command prints. For any other address on the LAN, `delivered` says that the endpoint took the packet.
+**What is left.** A packet that is released while the news crosses the cable is judged by the old state. Of a wire's carrier, the news can be 50 ms later still. [A later fix](delivered-to-nobody-on-a-lan.md) covers other addresses than those that the command prints.
 
 **Tests.** `test_what_an_attached_interface_is_down_for_is_not_delivered` and the next, in `tests/system/test_attach.py`.

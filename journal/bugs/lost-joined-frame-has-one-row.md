@@ -12,7 +12,7 @@ For others, the interface gets an ingress queue that passes everything, since th
 On Linux 7.3 the queue counted 300 for 100 frames of three segments, from a veth and from a tap. We expect older kernels to leave out the frames that a virtual machine has joined, but did not try one. The socket's own count then stands.
 With a classifier but no rule in it, the queue counted nothing.
 
-**Cost.** While it is attached, the interface can take no other ingress queue. One that it had before is left as it is, and counts only if it has a filter. If the outer end is killed, skein's stays.
+**Cost.** While it is attached, the interface can take no other ingress queue. One that it had before [gets skein's filter](joined-frames-uncounted-beside-an-ingress-queue.md), and is of no use if it also filters what is sent. If the outer end is killed, skein's stays.
 
 | weighed, and not built | |
 |---|---|
