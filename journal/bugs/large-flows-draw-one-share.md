@@ -10,6 +10,6 @@
 
 **Cost.** Under `balance` there is a count for each flow, unless `split = "packet"`. Before, that took `equal_cost`.
 
-**What is left.** It is a heuristic. Flows are parted in the order of their draws, so those of unlike sizes may not get the best packing.
+**What was left.** Flows from several satellites, or of unlike sizes, [could still meet](balancer-lets-large-flows-meet.md).
 
 **Test.** `test_the_balancer_parts_a_few_large_flows_for_one_destination` in `tests/system/test_routing.py`.

@@ -398,6 +398,34 @@ def test_the_balancer_parts_large_flows_on_links_that_events_have_slowed(ring, s
     assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
 
 
+@pytest.mark.parametrize(
+    "seed, to, flows",
+    [
+        (5, "r/9/11", {"r/5/3": [8], "r/1/1": [8], "r/3/4": [8]}),
+        (47, "r/0/3", {"r/2/3": [2, 5, 8], "r/1/3": [3]}),
+        (77, "r/1/1", {"r/0/1": [3, 3, 8], "r/2/1": [3]}),
+        (110, "r/2/1", {"r/1/3": [3], "r/2/2": [8], "r/2/4": [2]}),
+    ],
+)
+def test_the_balancer_gives_each_large_flow_a_way_with_room_for_it(skein, seed, to, flows):
+    """`flows` are in Mbit/s, by the satellite that they start from."""
+    senders = [(satellite, mbps) for satellite, rates in flows.items() for mbps in rates]
+    settings = scenario(
+        seed=seed,
+        duration="1 s",
+        time={"dilation": 0},
+        shells=[{"name": "r", "altitude": "2000 km", "inclination": 53, "planes": 12, "per_plane": 12}],
+        isl={"rate": "10 Mbit/s"},
+        routing={"balance": True, "period": "100 ms"},
+        gateways=[],
+        endpoints=[{"name": f"e{n}", "satellite": at} for n, (at, _) in enumerate([(to, 0), *senders])],
+    )
+    streams = [stream(f"e{n}", "e0", 10 * MS // mbps, 1000 * MS) for n, (_, mbps) in enumerate(senders, 1)]
+    result = send(skein, settings, [packet for one in streams for packet in one], hosts=2)
+    assert {row["fate"] for row in result.packets if row["sent_ns"] > 700 * MS} == {"delivered"}
+    assert skein("replay", result.folder, "--json").json()["identical"]
+
+
 @pytest.mark.parametrize("split", ["flow", "packet"])
 @pytest.mark.parametrize("busy", [60, 120])
 def test_ties_do_not_thin_load_along_a_balanced_path(ring, split, busy):

@@ -85,25 +85,66 @@ std::map<uint32_t, Passing> at_sources(const Commodity& commodity) {
   return passing;
 }
 
-// Fits the shares to what the large flows draw there, and returns the traffic that each then gets.
-std::vector<Passing> deal_out(Passing passing, NodeId router, const Forks::Settings& settings,
-                              std::vector<double>& shares) {
-  const auto draw_of = [&](const Commodity::LargeFlow* flow) { return settings.draw(router, flow->key); };
-  std::ranges::stable_sort(passing.large, {}, draw_of);
-  std::vector<DrawnFlow> drawn;
-  drawn.reserve(passing.large.size());
-  for (const Commodity::LargeFlow* flow : passing.large) drawn.push_back({draw_of(flow), flow->source.bps});
-  if (!drawn.empty()) shares = fit_shares(shares, drawn, passing.rest_bps);
+// A range of a router's draws, from 0 to 1. Each starts where the one before ends.
+struct Way {
+  uint32_t arc = 0;
+  double end = 0;
+};
 
-  std::vector<Passing> parts;
-  double border = 0;
-  size_t next = 0;
-  for (const double share : shares) {
-    parts.push_back({share * passing.rest_bps});
-    for (border += share; next < drawn.size() && drawn[next].draw <= border * UINT32_MAX; ++next)
-      parts.back().large.push_back(passing.large[next]);
+// A large flow whose arc has been chosen.
+struct Pin {
+  double draw = 0;
+  uint32_t arc = 0;
+};
+
+// Ways in proportion to what the arcs are to carry, fitted to what the large flows draw.
+std::vector<Way> ways_for(const Arcs& arcs, std::span<const DrawnFlow> drawn, double rest_bps) {
+  double total = 0, end = 0;
+  for (const auto& [arc, bps] : arcs) total += bps;
+  std::vector<double> shares;
+  for (const auto& [arc, bps] : arcs) shares.push_back(bps / total);
+  if (!drawn.empty()) shares = fit_shares(shares, drawn, rest_bps);
+  std::vector<Way> ways;
+  for (size_t at = 0; const auto& [arc, bps] : arcs)
+    ways.push_back({arc, end = std::min(end + shares[at++], 1.0)});
+  ways.back().end = 1;
+  return ways;
+}
+
+// Gives the flow's arc a narrow range round its draw. That is wide enough for a row's rounded share.
+void make_way(const Pin& pin, std::vector<Way>& ways) {
+  constexpr double kMargin = 1e-5;
+  const double from = std::max(pin.draw - kMargin, 0.0), to = std::min(pin.draw + kMargin, 1.0);
+  const auto first = std::ranges::lower_bound(ways, from, {}, &Way::end);
+  const auto last = std::ranges::lower_bound(ways, to, {}, &Way::end);
+  if (first == last && first->arc == pin.arc) return;
+  const Way before{first->arc, from};
+  ways.insert(ways.erase(first, last), {before, {pin.arc, to}});
+}
+
+// A large flow takes the arc of its own path, if that still has room for it. The others share what is left.
+std::vector<Way> deal_out(const Passing& passing, const Arcs& arcs, const FlowGraph::OwnPaths& paths,
+                          const auto& draw_of) {
+  Arcs left = arcs;
+  std::vector<Pin> pins;
+  std::vector<DrawnFlow> drawn;
+  for (const Commodity::LargeFlow* flow : passing.large) {
+    const auto path = paths.find(flow);
+    const auto own = path == paths.end() ? std::span<const ArcFlow>{} : path->second;
+    const auto step = std::ranges::find_if(
+        own, [&](const ArcFlow& one) { return left.contains(one.arc) && left[one.arc] >= one.bps; });
+    if (step == own.end()) {
+      drawn.push_back({draw_of(flow), flow->source.bps});
+    } else {
+      left[step->arc] -= step->bps;
+      pins.push_back({draw_of(flow) / double{UINT32_MAX}, step->arc});
+    }
   }
-  return parts;
+  std::erase_if(left, [](const auto& arc) { return arc.second == 0; });
+  std::ranges::stable_sort(drawn, {}, &DrawnFlow::draw);
+  std::vector<Way> ways = ways_for(left.empty() ? arcs : left, drawn, passing.rest_bps);
+  for (const Pin& pin : pins) make_way(pin, ways);
+  return ways;
 }
 
 }  // namespace
@@ -240,36 +281,38 @@ Spread FlowGraph::follow(const Commodity& commodity, const Slot& routed) {
   return spread;
 }
 
-FlowGraph::Steering FlowGraph::rows_of(const Commodity& commodity, const Spread& spread) const {
+FlowGraph::Steering FlowGraph::rows_of(const Commodity& commodity, const Spread& spread,
+                                       const OwnPaths& paths) const {
   std::map<uint32_t, Arcs> arcs_of;
   for (const auto& [arc, bps] : spread) arcs_of[tail(arc)][arc] += bps;
   Untangler untangler{slot_, arcs_of};
   for (const auto& [router, arcs] : arcs_of) untangler.untangle_from(router);
   Steering steering;
+  const Forks::Settings forks = fork_settings(network_.scenario());
   std::map<uint32_t, Passing> passing = at_sources(commodity);
   for (const uint32_t router : untangler.in_order()) {
     Arcs& arcs = arcs_of[router];
     std::erase_if(arcs, [](const auto& arc) { return arc.second == 0; });
     if (arcs.empty()) continue;
-    double total = 0;
-    for (const auto& [arc, bps] : arcs) total += bps;
-    std::vector<double> shares;
-    for (const auto& [arc, bps] : arcs) shares.push_back(bps / total);
-    const std::vector<Passing> parts =
-        deal_out(passing[router], NodeId{router}, fork_settings(network_.scenario()), shares);
-    for (size_t at = 0; const auto& [arc, planned_bps] : arcs) {
-      const Passing& part = parts[at];
-      const auto share = static_cast<float>(shares[at++]);
+    const Passing own = passing[router];
+    const auto draw_of = [&](const Commodity::LargeFlow* flow) {
+      return forks.draw(NodeId{router}, flow->key);
+    };
+    const std::vector<Way> ways = deal_out(own, arcs, paths, draw_of);
+    const auto pass_on = [&](uint32_t arc, double bps) -> Passing* {
+      steering.taken.push_back({arc, std::ceil(bps)});
+      return is_link(arc) ? &passing[index_of(slot_.links[arc].to)] : nullptr;
+    };
+    for (double start = 0; const auto& [arc, end] : ways) {
+      const double share = end - std::exchange(start, end);
       const NodeId next = is_link(arc) ? slot_.links[arc].to : commodity.destination;
       if (share > 0 && NodeId{router} != commodity.destination)
-        steering.rows.push_back({NodeId{router}, commodity.destination, next, share});
-      double bps = part.rest_bps;
-      for (const Commodity::LargeFlow* flow : part.large) bps += flow->source.bps;
-      steering.taken.push_back({arc, std::ceil(bps)});
-      if (!is_link(arc)) continue;
-      Passing& there = passing[index_of(next)];
-      there.rest_bps += part.rest_bps;
-      there.large.insert(there.large.end(), part.large.begin(), part.large.end());
+        steering.rows.push_back({NodeId{router}, commodity.destination, next, static_cast<float>(share)});
+      if (Passing* const there = pass_on(arc, share * own.rest_bps)) there->rest_bps += share * own.rest_bps;
+    }
+    for (const Commodity::LargeFlow* flow : own.large) {
+      const auto way = std::ranges::lower_bound(ways, draw_of(flow) / double{UINT32_MAX}, {}, &Way::end);
+      if (Passing* const there = pass_on(way->arc, flow->source.bps)) there->large.push_back(flow);
     }
   }
   std::ranges::stable_sort(steering.rows, {}, &NextHop::node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "model/topology/epoch.hh"
@@ -64,8 +65,10 @@ class FlowGraph {
     std::vector<NextHop> rows;
     Spread taken;  // Where those take the traffic, given what its large flows draw.
   };
+  // Of the large flows that were routed whole. They are parts of the commodity's spread.
+  using OwnPaths = std::map<const Commodity::LargeFlow*, Spread>;
   // Rows for every router that the spread passes. They form no loop, and never lead to a router without one.
-  Steering rows_of(const Commodity& commodity, const Spread& spread) const;
+  Steering rows_of(const Commodity& commodity, const Spread& spread, const OwnPaths& paths) const;
 
   // Routers that it has passed, in searches and along routes.
   uint64_t work() const { return work_; }

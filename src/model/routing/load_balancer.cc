@@ -126,7 +126,7 @@ class Rerouter {
         commodities_(commodities),
         shortest_(shortest),
         slice_bps_(slice_bps),
-        slices_(commodities.size()) {}
+        parts_(commodities.size()) {}
 
   std::vector<NextHop> plan() {
     graph_.lay_only(shortest_);
@@ -137,8 +137,12 @@ class Rerouter {
     std::vector<NextHop> rows;
     for (size_t at = 0; at < commodities_.size(); ++at) {
       Spread whole;
-      for (const Spread& slice : slices_[at]) whole.insert(whole.end(), slice.begin(), slice.end());
-      const auto [more, taken] = graph_.rows_of(commodities_[at], whole);
+      FlowGraph::OwnPaths paths;
+      for (const Part& part : parts_[at]) {
+        if (part.flow != nullptr) paths[part.flow] = part.slices.front();
+        for (const Spread& slice : part.slices) whole.insert(whole.end(), slice.begin(), slice.end());
+      }
+      const auto [more, taken] = graph_.rows_of(commodities_[at], whole, paths);
       if (!commodities_[at].large_flows.empty()) {
         graph_.lay(whole, -1);
         graph_.lay(taken);
@@ -150,28 +154,56 @@ class Rerouter {
   }
 
  private:
-  // But for less than a slice. Shares would leave its way to chance.
-  bool is_one_flow(const Commodity& commodity) const {
-    return std::ranges::any_of(commodity.large_flows, [&](const Commodity::LargeFlow& flow) {
-      return !flow.key.takes_likeliest && flow.source.bps + slice_bps_ > commodity.bps;
-    });
+  // Some of a commodity's traffic, which moves in so many equal slices.
+  struct Part {
+    Commodity traffic;
+    std::vector<Spread> slices;
+    const Commodity::LargeFlow* flow = nullptr;  // If it is one.
+  };
+
+  // A flow cannot be split, so one that is larger than a slice moves whole. The largest come first.
+  std::vector<Part> parts_of(const Commodity& whole) const {
+    const double slice_bps = std::max(slice_bps_, whole.bps / kMostSlices);
+    const Commodity none{.destination = whole.destination, .exits = whole.exits};
+    std::vector<Part> parts;
+    Commodity rest = none;
+    rest.sources = whole.sources;
+    rest.bps = whole.bps;
+    for (const Commodity::LargeFlow& flow : whole.large_flows) {
+      const Commodity::Source& source = flow.source;
+      if (flow.key.takes_likeliest || source.bps <= slice_bps) continue;
+      Commodity& own = parts.emplace_back(Part{none, std::vector<Spread>(1), &flow}).traffic;
+      own.sources = {source};
+      rest.bps -= own.bps = source.bps;
+      std::ranges::lower_bound(rest.sources, source.router, {}, &Commodity::Source::router)->bps -=
+          source.bps;
+    }
+    std::ranges::stable_sort(parts, std::greater{}, [](const Part& part) { return part.traffic.bps; });
+    if (!parts.empty())
+      std::erase_if(rest.sources, [](const Commodity::Source& source) { return source.bps < 1; });
+    if (rest.sources.empty()) return parts;
+    const double count = std::clamp(std::ceil(rest.bps / slice_bps), 1.0, kMostSlices);
+    parts.push_back({std::move(rest), std::vector<Spread>(static_cast<size_t>(count))});
+    return parts;
   }
 
   void reroute(size_t at) {
-    std::vector<Spread>& slices = slices_[at];
-    const double count = is_one_flow(commodities_[at])
-                             ? 1
-                             : std::min(std::ceil(commodities_[at].bps / slice_bps_), kMostSlices);
-    if (slices.empty() && graph_.is_crowded(shortest_[at])) {
-      slices.assign(static_cast<size_t>(count), graph_.route(commodities_[at], 1 / count, false));
+    if (parts_[at].empty() && graph_.is_crowded(shortest_[at])) {
+      parts_[at] = parts_of(commodities_[at]);
       graph_.lay(shortest_[at], -1);
-      graph_.lay(slices.front(), count);
+      for (auto& [traffic, slices, flow] : parts_[at]) {
+        const auto count = static_cast<double>(slices.size());
+        std::ranges::fill(slices, graph_.route(traffic, 1 / count, false));
+        graph_.lay(slices.front(), count);
+      }
     }
-    for (Spread& slice : slices) {
-      if (!graph_.is_crowded(slice)) continue;
-      graph_.lay(slice, -1);
-      slice = graph_.route(commodities_[at], 1 / count, true);
-      graph_.lay(slice);
+    for (auto& [traffic, slices, flow] : parts_[at]) {
+      for (Spread& slice : slices) {
+        if (!graph_.is_crowded(slice)) continue;
+        graph_.lay(slice, -1);
+        slice = graph_.route(traffic, 1 / static_cast<double>(slices.size()), true);
+        graph_.lay(slice);
+      }
     }
   }
 
@@ -179,7 +211,7 @@ class Rerouter {
   std::span<const Commodity> commodities_;
   std::span<const Spread> shortest_;
   double slice_bps_;
-  std::vector<std::vector<Spread>> slices_;  // None for a commodity that keeps its shortest paths.
+  std::vector<std::vector<Part>> parts_;  // None for a commodity that keeps its shortest paths.
 };
 
 // With no rows it must still have one, to replace the others.

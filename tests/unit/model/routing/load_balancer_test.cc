@@ -22,7 +22,7 @@ bool always_arrives(const Network& network, const Slot& slot, const RouteRules& 
 
 TEST(LoadBalancer, ItsRowsFormNoLoopAndNoDeadEndOnAnySky) {
   size_t splits = 0;
-  for (uint64_t seed = 0; seed < 12; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     const Network network{random_scenario(seed)};
     NetworkView view{.span = std::chrono::seconds{1},
                      .loads = {{.tally = {.bytes = 1}, .rate_bps = 1}},
