@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <unordered_set>
 #include <vector>
 
 #include "base/long_path.hh"
@@ -12,8 +13,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::map<std::string, FileVersion> versions_under(const fs::path& folder, const FolderLook& last) {
-  std::map<std::string, FileVersion> found;
+using Versions = std::map<std::string, FileVersion>;
+
+Versions versions_under(const fs::path& folder, const FolderLook& last) {
+  Versions found;
   const auto keep_what_was_at = [&](const fs::path& closed) {
     const std::string name = closed == folder ? "" : closed.lexically_relative(folder);
     for (auto each = last.files.lower_bound(name); each != last.files.end() && each->first.starts_with(name);
@@ -41,6 +44,39 @@ std::map<std::string, FileVersion> versions_under(const fs::path& folder, const 
   return found;
 }
 
+// The inodes of the last look's files that had bytes, and that `walk` has under no name.
+std::unordered_set<uint64_t> missing_from(const Versions& walk, const FolderLook& last) {
+  std::unordered_set<uint64_t> missing;
+  for (const auto& [path, version] : last.files) {
+    const auto found = walk.find(path);
+    if (version.size > 0 && (found == walk.end() || found->second.inode != version.inode))
+      missing.insert(version.inode);
+  }
+  for (const auto& [path, version] : walk) missing.erase(version.inode);
+  return missing;
+}
+
+// Whether `walk` has a file below that path, or in the place of a folder on it.
+bool is_in_the_way(const Versions& walk, const std::string& path) {
+  for (size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    if (walk.contains(path.substr(0, end))) return true;
+  }
+  const auto below = walk.lower_bound(path + '/');
+  return below != walk.end() && below->first.starts_with(path + '/');
+}
+
+// A walk can miss a file that is renamed meanwhile, under both names. So a file has gone only if two do.
+Versions versions_with_the_renamed(const fs::path& folder, const FolderLook& last) {
+  Versions first = versions_under(folder, last);
+  if (missing_from(first, last).empty()) return first;
+  Versions second = versions_under(folder, last);
+  const std::unordered_set<uint64_t> missing = missing_from(second, last);
+  for (const auto& [path, version] : first) {
+    if (missing.contains(version.inode) && !is_in_the_way(second, path)) second[path] = version;
+  }
+  return second;
+}
+
 }  // namespace
 
 FileVersion version_of(const struct stat& facts) {
@@ -50,7 +86,7 @@ FileVersion version_of(const struct stat& facts) {
 
 std::shared_ptr<const FolderLook> FolderWatch::look(RunTime now) {
   return last_ = std::make_shared<FolderLook>(
-             FolderLook{last_->number + 1, now, versions_under(folder_, *last_)});
+             FolderLook{last_->number + 1, now, versions_with_the_renamed(folder_, *last_)});
 }
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "record/file_pages.hh"
 #include "record/overloaded.hh"
 
 namespace skein {
@@ -29,10 +30,15 @@ void add_samples(MirroredFile& file, std::string_view bytes) {
     file.samples += bytes[file.next_sample - file.bytes];
 }
 
-// A long recording's header may differ.
+// As far as both go. A long recording's header may differ.
+bool samples_agree(const MirroredFile& file, const MirroredFile& other) {
+  const size_t common = std::min(file.samples.size(), other.samples.size());
+  const size_t header = std::min(common, other.samples.size() > kShortFilesSamples ? kHeadersSamples : 0);
+  return file.samples.compare(header, common - header, other.samples, header, common - header) == 0;
+}
+
 bool goes_on_from(const MirroredFile& file, const MirroredFile& other) {
-  const size_t header = other.samples.size() > kShortFilesSamples ? kHeadersSamples : 0;
-  return file.bytes >= other.bytes && file.samples.substr(header).starts_with(other.samples.substr(header));
+  return file.bytes >= other.bytes && samples_agree(file, other);
 }
 
 bool is_a_version(const MirroredFile& file) { return file.has_arrived && !file.is_mixed; }
@@ -53,8 +59,15 @@ bool lacks_version(const MirroredFile& file, const MirroredFile& other) {
 }
 
 bool may_begin(const MirroredFile& file, const MirroredFile& other) {
-  return is_a_version(other) && !file.has_arrived && file.bytes < other.bytes &&
-         other.bytes <= file.host_bytes && other.samples.starts_with(file.samples);
+  // A long recording may be cut short as it is finished.
+  const bool fits = other.bytes <= file.host_bytes || file.host_bytes > kCheapToResend;
+  return is_a_version(other) && !file.has_arrived && file.bytes < other.bytes && fits &&
+         samples_agree(file, other);
+}
+
+bool may_come_from(const MirroredFile& file, const MirroredFile& other) {
+  return may_begin(file, other) || (!file.has_arrived && file.bytes < other.bytes &&
+                                    std::min(file.host_bytes, other.bytes) > kCheapToResend);
 }
 
 void MirrorIndex::take(const Record& record) {

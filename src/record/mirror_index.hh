@@ -37,6 +37,8 @@ bool is_lacking(const MirroredFile& file);
 bool lacks_version(const MirroredFile& file, const MirroredFile& other);
 // Whether `file` has yet to arrive, and may be the whole version `other` under a new name.
 bool may_begin(const MirroredFile& file, const MirroredFile& other);
+// The same, or both are long and `other` has more bytes, whichever they are.
+bool may_come_from(const MirroredFile& file, const MirroredFile& other);
 
 // What a FileTail's part comes to: its files, without their bytes. A new version may take many turns to
 // arrive, so the one that it replaces is set aside, under a name of its own, until it has.

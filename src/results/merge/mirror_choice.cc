@@ -18,17 +18,18 @@ uint64_t bytes_lacking(const MirroredEntry& entry) {
   return bytes;
 }
 
-// Whether `entry` was made again, and has at least so many bytes of a file that `other` may have whole.
-bool has_only_begun(const MirroredEntry& entry, const MirroredEntry& other, uint64_t least) {
+// Whether `entry` was made again, and has at least so many bytes of a file that is like one of `other`'s.
+bool has_only_begun(const MirroredEntry& entry, const MirroredEntry& other, uint64_t least,
+                    bool (*is_like)(const MirroredFile&, const MirroredFile&)) {
   return entry.mirror->index.look().is_remade && std::ranges::any_of(entry.files, [&](const auto& own) {
-           const auto is_begun = [&](const auto& each) { return may_begin(*own.second, *each.second); };
+           const auto is_begun = [&](const auto& each) { return is_like(*own.second, *each.second); };
            return is_lacking(*own.second) && own.second->bytes >= least &&
                   std::ranges::any_of(other.files, is_begun);
          });
 }
 
 bool adds_to(const MirroredEntry& best, const MirroredEntry& other) {
-  if (has_only_begun(best, other, 0)) return true;
+  if (has_only_begun(best, other, 0, may_come_from)) return true;
   return std::ranges::any_of(other.files, [&](const auto& each) {
     const auto own = best.files.find(each.first);
     if (own == best.files.end()) return best.mirror->index.look().untold > 0;
@@ -40,7 +41,7 @@ bool adds_to(const MirroredEntry& best, const MirroredEntry& other) {
 }
 
 bool lacks_a_version(const MirroredEntry& entry, const MirroredEntry& other) {
-  if (has_only_begun(entry, other, 1)) return true;
+  if (has_only_begun(entry, other, 1, may_begin)) return true;
   return std::ranges::any_of(other.files, [&](const auto& each) {
     const auto own = entry.files.find(each.first);
     if (own != entry.files.end()) return lacks_version(*own->second, *each.second);

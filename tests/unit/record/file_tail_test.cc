@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "record/mirror_index.hh"
 #include "support/scratch_folder.hh"
@@ -240,6 +242,42 @@ TEST_F(FileTailTest, ALogThatIsRotatedAfterTheLookKeepsItsCopy) {
   turn();
   EXPECT_TRUE(is_mirrored("log.1"));
   EXPECT_TRUE(is_mirrored("log"));
+}
+
+TEST_F(FileTailTest, AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy) {
+  append("call.0", std::string(3 * kTurn, 'c'));
+  for (int count = 0; count < 5; ++count) turn();
+  rename("call.0", "call.1");
+  const std::shared_ptr<const FolderLook> seen = look();
+  rename("call.1", "call.2");
+  turn(*seen);
+  turn(kSmallTurn);
+  EXPECT_TRUE(is_mirrored("call.2"));
+}
+
+// The file, its folder, or the file with a new one in its place. Removals make every look a double one.
+TEST_F(FileTailTest, WhatIsRenamedDuringALookIsInItUnderSomeName) {
+  namespace fs = std::filesystem;
+  constexpr int kRounds = 90;
+  fs::create_directories(files_ / "0");
+  for (int count = 0; count < 300; ++count) append("0/frame" + std::to_string(count), "x");
+  append("0/call", "sound");
+  fs::path folder = files_ / "0", name = "call";
+  const uint64_t inode = look()->files.at("0/call").inode;
+  for (int round = 1; round <= kRounds; ++round) {
+    if (round % 2 == 0) fs::remove(folder / ("frame" + std::to_string(round)));
+    const std::jthread application([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds{round * 30});
+      const std::string next = std::to_string(round);
+      if (round % 3 == 0) return fs::rename(std::exchange(folder, files_ / next), files_ / next);
+      const fs::path old = folder / std::exchange(name, next);
+      fs::rename(old, folder / name);
+      if (round % 3 == 1) std::ofstream(old) << "new";
+    });
+    ASSERT_TRUE(std::ranges::any_of(look()->files, [&](const auto& file) {
+      return file.second.inode == inode;
+    })) << round;
+  }
 }
 
 TEST_F(FileTailTest, AFileThatIsReplacedAfterEveryLookIsSentAtItsOwnLength) {

@@ -12,12 +12,14 @@ namespace {
 
 class SupersededMirrors : public testing::Test {
  protected:
-  // It has so much of a file of five bytes. A greater number is a later mirror's.
-  void put_output(unsigned number, const std::string& bytes, const std::string& path = "w/state") {
+  // It has so much of a file of that size. A greater number is a later mirror's.
+  void put_output(unsigned number, const std::string& bytes, const std::string& path = "w/state",
+                  uint64_t size = 5) {
     BlockEncoder encoder;
     encoder.add(PartStart{});
     encoder.add(FilePiece{path, 0, bytes});
-    encoder.add(FileState{path, 5, bytes.size() == 5 ? FileState::Copy::kWhole : FileState::Copy::kBehind});
+    encoder.add(
+        FileState{path, size, bytes.size() == size ? FileState::Copy::kWhole : FileState::Copy::kBehind});
     encoder.add(FilesLook{number});
     store_.put({"run", output_name(HostId{0}, static_cast<HostId>(number), 1)}, encoder.seal());
   }
@@ -57,6 +59,13 @@ TEST_F(SupersededMirrors, AWholeFileStaysUntilItHasArrivedUnderItsNewName) {
   EXPECT_EQ(left().size(), 2);
   put_output(5, "whole", "w/renamed");
   EXPECT_THAT(left(), testing::ElementsAre("output-0-on-5-1"));
+}
+
+TEST_F(SupersededMirrors, ARecordingStaysThoughItWasGivenAHeaderAndCutShortAsItWasRenamed) {
+  constexpr size_t kLength = 3 << 20;
+  put_output(3, std::string(kLength, 's'), "w/call.part", kLength);
+  put_output(4, "RIFF" + std::string(kLength / 2, 's'), "w/call.wav", kLength - 1);
+  EXPECT_EQ(left().size(), 2);
 }
 
 TEST_F(SupersededMirrors, NoneGoesOnceTheRunHasAResult) {

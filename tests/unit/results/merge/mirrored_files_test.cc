@@ -180,6 +180,28 @@ TEST_F(MirroredFiles, AFileThatWasRenamedBeforeItsMirrorWasMadeAgainStaysWhole) 
                              {"c/other", "xy"}}));
 }
 
+TEST_F(MirroredFiles, ARecordingThatWasFinishedAndRenamedBeforeItsMirrorWasMadeAgainIsKept) {
+  const std::string sound(3 << 20, 's'), begun(1 << 20, 's');
+  in_mirror(6000,
+            {{"header/old", sound}, {"cut/old", sound}, {"shifted/old", sound}, {"unfinished/old", sound}},
+            {{"unfinished/old", sound.size() + 1}});
+  is_remade_ = true;
+  in_mirror(12000,
+            {{"header/new", "RIFF" + begun},
+             {"cut/new", begun},
+             {"shifted/new", std::string(9000, 'h')},
+             {"unfinished/new", begun}},
+            {{"header/new", sound.size()},
+             {"cut/new", sound.size() - 1},
+             {"shifted/new", sound.size()},
+             {"unfinished/new", sound.size()}});
+  std::vector<std::string> whole;
+  for (const auto& [path, bytes] : merged()) {
+    if (bytes == sound) whole.push_back(path);
+  }
+  EXPECT_THAT(whole, ElementsAre("cut/old", "header/old", "shifted+mirror/old", "unfinished+mirror/old"));
+}
+
 TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
   in_mirror(11900, {{"a/big", "12345"}});
   in_mirror(12000, {{"a/big", "12"}}, {{"a/big", 5}});
