@@ -31,7 +31,7 @@ Spool::Spool(Store& store, ObjectKey key, Limits limits)
       error_ = std::current_exception();
       is_refused_ = true;
       const std::lock_guard lock(mutex_);
-      closed_ = true;
+      has_failed_ = true;
       changed_.notify_all();
     }
   });
@@ -42,7 +42,7 @@ Spool::~Spool() { close(); }
 void Spool::append(std::string_view bytes) {
   std::unique_lock lock(mutex_);
   while (!closed_ && waiting_.size() >= limits_.most_waiting) {
-    if (limits_.when_full == WhenFull::kGiveUp ||
+    if (has_failed_ || limits_.when_full == WhenFull::kGiveUp ||
         (limits_.when_full == WhenFull::kWaitUnlessStalled && store_.is_stalled())) {
       is_overrun_ = closed_ = true;
     } else {

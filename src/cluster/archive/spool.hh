@@ -13,7 +13,8 @@ namespace skein {
 
 // Streams an object to disk on a thread of its own, so that a slow sync holds up neither the records nor the
 // network. It syncs every second. While the disk is full, bytes wait in memory, up to kMaxWaiting. Past that,
-// or after any other disk error, it takes bytes and drops them. Thread-safe.
+// or after any other disk error, it writes no more. It then keeps up to `most_waiting` bytes for rest_from(),
+// and drops the others. Thread-safe.
 class Spool {
  public:
   static constexpr size_t kMaxWaiting = size_t{64} << 20;
@@ -70,7 +71,7 @@ class Spool {
   uint64_t written_ = 0;  // Before `writing_`.
   std::string writing_, waiting_;
   uint64_t last_ticket_ = 0;
-  bool closed_ = false;
+  bool closed_ = false, has_failed_ = false;
   std::chrono::steady_clock::time_point give_up_at_;  // On a full disk, once it is closed.
   std::thread thread_;
 };
