@@ -20,6 +20,8 @@ A packet is still refused at once if the first owner of its address is down, and
 
 Catching up now empties every learned entry. It also comes later. The kernel reports an overflow before the notices that it kept, and reports no further loss until those have been read, so the old code caught up first and then believed stale news. A cable empties every entry too when its outer address changes, since it sees only the last of many changes.
 
+**What failed.** At first a device that came up late in a round put the gate back on its short path. The round failed unseen, the next packet's question was answered at once, and 300 discarded packets took that answer for theirs. A stream under random downs and ups, compared with what sockets got, showed it. The gate now stays on the long path while a search is open, and tells rounds apart by the kernel's count of questions.
+
 | weighed, and not built | |
 |---|---|
 | Refusing whatever has not answered yet | That also refuses a machine that has moved and only listens |
@@ -30,4 +32,4 @@ Catching up now empties every learned entry. It also comes later. The kernel rep
 
 **What `delivered` does not say.** A member's own kernel can drop a packet, as after its program has removed the address. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
 
-**Tests.** In `tests/system/test_devices.py`, `test_an_address_whose_heir_cannot_be_reached_is_refused` and the four after it. In `test_attach.py`, `test_a_leased_address_behind_a_tap_that_is_down_is_refused` and the two after it.
+**Tests.** In `tests/system/test_devices.py`, `test_an_address_whose_heir_cannot_be_reached_is_refused` and the five after it. In `test_attach.py`, `test_a_leased_address_behind_a_tap_that_is_down_is_refused` and the two after it.

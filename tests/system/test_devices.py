@@ -434,6 +434,28 @@ def test_a_packet_is_delivered_only_if_somebody_answers_for_its_address(any_user
     assert skein("replay", "last", "--json", expect=FINISHED).json()["identical"]
 
 
+def test_what_a_failed_search_discards_is_not_delivered_though_the_next_succeeds(skein):
+    """The endpoint asks once in each round. `phone` seems to have the address, so that it does ask."""
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "a", "sh", "-c", "echo 1 >/proc/sys/net/ipv6/neigh/lan/mcast_solicit")
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    on(skein, "phone", "ip", "address", "add", "fd00::10:2", "dev", "lo")
+    script = f"until [ -e {skein.folder}/enough ]; do echo >/dev/udp/fd00::10:2/7000; sleep 0.001; done"
+    stream = skein.start("exec", "v", "--", "bash", "-c", script)
+
+    def count(where, name):
+        return int(on(skein, where, "grep", name, "/proc/net/snmp6").split()[1])
+
+    wait_until(lambda: count("a", "Icmp6OutNeighborSolicits") > 0, "the search")
+    on(skein, "tv", "ip", "link", "set", "eth0", "up")
+    wait_until(lambda: count("tv", "Udp6NoPorts") > 0, "an answer")
+    (skein.folder / "enough").touch()
+    stream.wait(0)
+    on(skein, "v", "ping", "-c", 1, "-W", 60, "fd00::10:2")
+    received = count("tv", "Udp6NoPorts")
+    assert ends_of_datagrams(skein, run).count("delivered") == received
+
+
 def test_what_the_endpoint_deals_with_itself_is_delivered(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")

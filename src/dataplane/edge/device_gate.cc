@@ -26,6 +26,18 @@ void DeviceGate::look_at_members() {
   found_until_ = RunTime::min();
 }
 
+// A machine behind a cable can leave with no news of it.
+void DeviceGate::forget_old_answers(RunTime now) {
+  constexpr Nanos kAskEvery = std::chrono::seconds{1};
+  if (now < found_until_) return;
+  found_until_ = now + kAskEvery;
+  found_.reset();
+  std::erase_if(searches_, [&](const auto& each) {
+    each.second->look(now);
+    return each.second->is_over();
+  });
+}
+
 // The NAT joins fragments, so all go where the first does. One that comes before it waits in the endpoint.
 IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view packet) {
   constexpr size_t kMostRemembered = 256;
@@ -61,6 +73,7 @@ bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTime now) {
+  forget_old_answers(now);
   const std::optional<IpSummary> ip = summarise(packet);
   if (!ip) return {};
   const bool names_device = is_for_lan(packet);
@@ -75,13 +88,6 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now) {
-  // A machine behind a cable can leave with no news of it.
-  constexpr Nanos kAskEvery = std::chrono::seconds{1};
-  if (now >= found_until_) {
-    found_.reset();
-    std::erase_if(searches_, [](const auto& each) { return each.second->is_over(); });
-    found_until_ = now + kAskEvery;
-  }
   if (found_[receiver.key()]) return {};
   if (holds_address(sandbox_, station_, {}, receiver.address)) {
     found_.set(receiver.key());

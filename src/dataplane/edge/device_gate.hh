@@ -27,7 +27,8 @@ class DeviceGate {
 
   Verdict judge(std::string_view packet, uint64_t interfaces_version, RunTime now) {
     if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
-    const bool fits = packet.size() <= fits_all_;
+    // A search must hear that its round has failed, before a packet begins the next.
+    const bool fits = packet.size() <= fits_all_ && searches_.empty();
     const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : fits || !has_nat_;
     return is_sure ? Verdict{} : judge_by_receiver(packet, now);
   }
@@ -49,6 +50,7 @@ class DeviceGate {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
   void look_at_members();
+  void forget_old_answers(RunTime now);
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
   Detail refusal_at(uint32_t place, size_t bytes) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;

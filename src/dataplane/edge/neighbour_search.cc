@@ -26,10 +26,13 @@ Detail NeighbourSearch::refusal() const {
 
 void NeighbourSearch::hear(const Neighbour& entry, RunTime now) {
   if (is_over()) return;
-  const bool is_answered = entry.state == Neighbour::kAnswered;
+  // The next round counts its questions afresh. So does the check of an answer, but only seconds after it.
+  const bool is_next_round = entry.questions < questions_.value_or(0);
+  const bool was_seen_lately = now - std::exchange(last_look_, now) < kShortestRound;
+  const bool is_answered = entry.state == Neighbour::kAnswered && !(is_next_round && was_seen_lately);
   const bool has_asked = questions_ || (entry.state == Neighbour::kFailed && now - began_ > kShortestRound);
-  if (entry.state == Neighbour::kAsking && entry.questions >= questions_.value_or(0)) {
-    questions_ = entry.questions;  // With fewer, it is the next round.
+  if (entry.state == Neighbour::kAsking && !is_next_round) {
+    questions_ = entry.questions;
   } else if (has_asked && !is_answered) {
     outcome_ = if_unanswered_;
   } else if (is_answered || now - began_ > kLongestWaitForQuestion) {

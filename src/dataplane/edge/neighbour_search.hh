@@ -39,6 +39,7 @@ class NeighbourSearch {
   const IpAddress address_;
   const Detail if_unanswered_;
   const RunTime began_;
+  RunTime last_look_ = began_;
   std::optional<uint32_t> questions_;  // Once the kernel has been seen to ask.
   std::optional<Detail> outcome_;
   size_t kernels_bytes_ = 0;
