@@ -40,4 +40,4 @@ Verdicts are from reading, unless a run is mentioned. Each run was made once, on
 | [The mean depends on `duration`](queues-under-traces-and-changes.md#the-mean-depends-on-duration) | Holds in part. Without the last row, a trace that ends low has the old bug. But one that ends high has that symptom now: the same early packets wait 0.5 s or 4.5 s, by `duration` alone, which under `end_with` is only a limit. No third rule was tried, and a sentence in the manual is no fix |
 | [A variable whose setting is overridden](bugs/varied-loss-undone-by-a-trace.md) | Holds if there is an application or a controller. Both reported cases have neither, so there the variable is plainly idle, and the arms are equal. That case is open |
 
-Since then, the relief's exception, the file that never rests and both arguments are open bugs, with tests. The other two weaker tests are unchanged.
+Since then, the relief's exception, the file that never rests and both arguments are open bugs, with tests. [A later check](changed-tests-since-f127570a.md) took up the other two weaker tests.

@@ -86,6 +86,8 @@ def test_over_ssh_a_second_cluster_on_the_same_machines_keeps_to_itself(skein, s
         skein("cluster", "down", second)
     lab.up("first/lab.toml")
     lab.assert_has("first/lab.toml", result)
+    if port != 7420:
+        assert skein("runs", "--json", "--cluster", second).json() == []
 
 
 def remove_file_and_keys(skein, file):

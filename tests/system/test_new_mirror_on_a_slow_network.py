@@ -64,3 +64,4 @@ def test_a_new_mirror_makes_no_queue_and_starves_in_none(skein, machines, is_cro
         lab.start(["h1"])
         watching.result()
     assert is_crowded or statistics.median(queued) < 12_500  # That is 5 ms.
+    assert is_crowded or max(queued) < 25_000  # A mirror with no pace kept 30 kB or more waiting.

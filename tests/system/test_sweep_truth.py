@@ -93,6 +93,8 @@ def test_a_run_that_was_changed_by_hand_does_not_count(skein, command):
     started.wait(INCOMPLETE)
     (row,) = table(skein, "sweep")
     assert row["counts"] == "0" and f"`skein {command[0]}` changed" in row["reasons"]
+    (stored,) = skein.folder.glob("study/runs/**/scenario.toml")
+    assert ("[[changes]]" in stored.read_text()) == (command[0] == "event")
     assert "1 of 1 runs to do" in skein("sweep", file, "--out", "study", expect=FINISHED).stderr
 
 

@@ -196,6 +196,8 @@ TEST(TraceFile, ItMayStartAtAnOffset) {
   EXPECT_THAT(endpoint.up_trace.rate_bps.at(RunTime{}), testing::FieldsAre(1e6, RunTime{-90s}, RunTime{10s}));
   EXPECT_THAT(endpoint.down_trace.rate_bps.at(RunTime{40s}), testing::FieldsAre(5e6, RunTime{40s}, kNever));
   EXPECT_DOUBLE_EQ(endpoint.settings.up.rate_bps, (100 * 1e6 + 30 * 2e6) / 130);
+  const Scenario stored = scenario_with(kTraced + "trace_offset = '90 s'", rows, {{"format=9"}});
+  EXPECT_DOUBLE_EQ(stored.endpoints[0].settings.up.rate_bps, (100 * 1e6 + 30 * 2e6 + 20 * 5e6) / 150);
   EXPECT_EQ(endpoint.settings.up_noise.rate_spread_bps, 0);
 
   const Endpoint repeating = traced("2\n2\n5\n10\n", "{ up = 'f' }\ntrace_offset = '27 ms'");
