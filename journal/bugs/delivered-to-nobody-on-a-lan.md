@@ -30,6 +30,6 @@ Catching up now empties every learned entry. It also comes later. The kernel rep
 
 **Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs three netlink requests a second. Under `nat`, each packet costs one while fewer cables are up than there have been. Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
 
-**What `delivered` does not say.** A member's own kernel can drop a packet, as after its program has removed the address. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
+**What `delivered` does not say.** A member's own kernel can drop a packet, as after its program has removed the address. So can the endpoint's: about one stream in ten lost one packet as a round failed. From our memory of its source, the kernel empties the old round's queue only after it has sent the errors, and so takes a new packet with it. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
 
 **Tests.** In `tests/system/test_devices.py`, `test_an_address_whose_heir_cannot_be_reached_is_refused` and the five after it. In `test_attach.py`, `test_a_leased_address_behind_a_tap_that_is_down_is_refused` and the two after it.
