@@ -7,6 +7,7 @@ import statistics
 import pytest
 from support.offline import MS, send, stream, world
 from support.program import BAD_INPUT, DEGRADED, LATE, VALID
+from support.sprayed import sprayed
 from support.scenario import background_load, scenario
 from support.trial import Trial
 from test_report import open_report
@@ -99,6 +100,12 @@ def test_a_user_fills_a_path_that_reorders_its_packets(skein):
         routing={"metric": "hops", "equal_cost": True, "split": "packet"},
     )
     assert users_of(skein, settings)[0]["goodput_bps"] > 7e6
+
+
+@pytest.mark.parametrize("seed", [5, 10, 11, 38])
+def test_a_first_loss_that_was_only_reordering_is_undone_whenever_that_is_told(skein, seed):
+    (users,) = users_of(skein, sprayed(seed, "3 s"))
+    assert users["goodput_bps"] > 5e6
 
 
 @pytest.mark.parametrize("mbps", [8, 10, 15])

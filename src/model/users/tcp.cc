@@ -50,7 +50,7 @@ void TcpSender::connect(uint32_t packets) {
 // As RFC 2861 has it, the window halves for each timeout of idleness.
 void TcpSender::resume(uint32_t packets, Nanos idle) {
   unconfirmed_ = packets;
-  is_recovering_ = false;
+  is_recovering_ = may_undo_ = false;
   if (idle <= patience()) return;
   threshold_ = std::max(threshold_, static_cast<float>(0.75 * window_));
   const auto halvings = static_cast<int>(std::min<int64_t>(idle / patience(), 30));
@@ -71,7 +71,8 @@ void TcpSender::expire(Control control) {
     if (!has_reduced_) reduce(control);
     window_ = 1;
     is_recovering_ = may_undo_ = false;
-    if (is_past(first_after_reduction_)) missing_ -= std::min(missing_, settled_ - first_after_reduction_);
+    if (is_past(first_after_reduction_))
+      missing_ -= std::min<uint32_t>(missing_, settled_ - first_after_reduction_);
     first_after_reduction_ = next_ + 1;
   }
   if (expiries_ < kMostDoublings) ++expiries_;
@@ -123,8 +124,12 @@ TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control c
   uint32_t lost = 0, late = 0;
   if (static_cast<Digit>(place) != Digit::kLate) {
     lost = rise_to_digit(lost_, place, digit);
+    late = std::min<uint32_t>(lost, late_before_lost_);
+    late_before_lost_ = static_cast<Digit>(place) == Digit::kLow ? 0 : late_before_lost_ - late;
   } else if (came != 0 || static_cast<int8_t>(digit - late_) > 0) {
     late = rise_to_digit(std::exchange(late_, digit), 0, digit);
+    late_before_lost_ =
+        std::min<uint32_t>(late_before_lost_ + late - std::min<uint32_t>(late, missing_), UINT8_MAX);
   }
   const uint32_t earlier = in_flight() - data_in_flight();
   settled_ += came + lost;
@@ -132,7 +137,7 @@ TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control c
   if (is_done() || came + lost + late == 0) return {};
   if (round_trip_us_ == 0) return end_handshake({.lost = lost}, now, control);
 
-  const uint32_t arrived = came - std::min(came, earlier) + std::min(late, missing_);
+  const uint32_t arrived = came - std::min(came, earlier) + std::min(late, missing_ + lost);
   News news{true, std::min(arrived, unconfirmed_), lost};
   if (unconfirmed_ != kEndless) unconfirmed_ -= news.confirmed;
   if (is_timing_ && is_past(timed_)) {
@@ -190,10 +195,11 @@ void TcpSender::answer_congestion(uint32_t lost, uint32_t late, bool is_marked, 
   if (is_past(after_repairs + (window_ < kLeastWindowForPairs ? 1 : kDuplicates))) has_reduced_ = false;
   if (is_past(after_repairs - 1)) is_recovering_ = false;
   if ((lost > 0 || is_marked) && !has_reduced_) reduce(control);
-  missing_ += lost - std::min(late, missing_);
+  missing_ += lost - std::min(late, missing_ + lost);
   must_say_reduced_ = must_say_reduced_ || lost != 0;
   must_widen_ = must_widen_ || late != 0;
-  may_undo_ = may_undo_ && is_recovering_ && !is_marked;
+  // Like a D-SACK, the news that nothing was lost may come after the recovery.
+  may_undo_ = may_undo_ && !is_marked;
   if (!may_undo_ || missing_ != 0) return;
   window_ = std::max(window_, reno_window_);
   threshold_ = std::max(threshold_, threshold_before_);

@@ -73,7 +73,9 @@ class TcpSender {
   uint32_t settled_ = 0, lost_ = 0;  // How many have come or are given up, and the latter alone.
   uint32_t timed_ = 0;
   uint32_t first_after_reduction_ = 0;  // Or of the connection.
-  uint32_t missing_ = 0;                // Given up since then. They may only have been overtaken.
+  uint32_t missing_ : 24 = 0;           // Given up since then. They may only have been overtaken.
+  // News that packets came after all can overtake the news that they were given up.
+  uint32_t late_before_lost_ : 8 = 0;
   uint8_t late_ = 0;
   uint8_t expiries_ : 4 = 0;    // Since a round trip was last measured, as Karn's rule has it.
   uint8_t widenings_ : 4 = 0;   // Of the reordering window.
