@@ -6,6 +6,6 @@
 
 **Cause.** A plan that was made again was dated by the changes that start or end in its own epoch. The second change altered the plan, but neither started nor ended there.
 
-**Fix.** A new plan is due no sooner than the first epoch that the last change displaced. A plan that the change leaves alone keeps its time. The new `planned` still comes just before the old one's `cancelled`.
+**Fix.** A new plan is due no sooner than the first epoch that the last change displaced. A plan that the change leaves alone keeps its time.
 
 **Test.** `Notices.APlanThatASecondChangeAltersIsDueOnceThatIsKnown`, in `api_notices_test.cc`.

@@ -27,6 +27,9 @@ enum class Sync : uint8_t { kExact, kLoose };
 inline constexpr uint32_t kPartFormat = 8;
 
 struct AppPlace {
+  // For the controller's program, which runs on the first host that is up.
+  static constexpr EndpointId kOnFirstHost{UINT32_MAX};
+
   std::string name;
   EndpointId endpoint{};
 };

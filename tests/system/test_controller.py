@@ -188,7 +188,8 @@ def test_the_links_of_a_lost_controller_count_for_the_next(skein):
     outcomes = [skein.folder / name for name in ("ended", "controller@h1-1")]
     wait_until(lambda: any(path.exists() for path in outcomes), "the second controller", timeout=180)
     run.signal(signal.SIGINT)
-    (app,) = run.result(DEGRADED).summary["apps"]
+    first, app = run.result(DEGRADED).summary["apps"]
+    assert first == {"name": "controller", "status": None, "failed": False, "lost": True}
     assert app["name"] == "controller@h1" and app["failed"] and "limit of 32" in app["cause"]
 
 

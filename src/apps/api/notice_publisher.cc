@@ -137,11 +137,11 @@ void NoticePublisher::cancel(const ItemPointer& item, RunTime due) {
   std::erase(open_[index_of(forecast.change.endpoint)], item);
 }
 
-void NoticePublisher::cancel_outdated() {
-  std::erase_if(in_doubt_, [this](const ItemPointer& item) {
+void NoticePublisher::cancel_outdated(RunTime changed) {
+  std::erase_if(in_doubt_, [&](const ItemPointer& item) {
     if (item->forecast.change.at >= read_until_) return false;
     if (item->is_logged) {
-      cancel(item, setup_.clock.now());
+      cancel(item, std::max(changed, item->forecast.warn_at));
     } else {
       withdraw(item->forecast.warn_at, Step::kWarn, item);
     }
@@ -157,16 +157,16 @@ bool NoticePublisher::read_next_epoch(RunTime now) {
   unsettled_.push_back({epoch->start, epoch->slot->version.number, forecasters_});
   std::vector<NoticePlan> forecasts;
   for (Forecaster& forecaster : forecasters_) forecaster.look_at(*epoch, forecasts);
+  // A notice cannot be due before the change that brings it about was made, and is due once that is known.
+  const bool is_reread = read_until_ < reread_until_;
+  const RunTime made =
+      is_reread ? std::min(now, std::max(reread_from_, known_at(setup_.network, *epoch))) : now;
   for (NoticePlan& forecast : forecasts) {
-    // A warning cannot be due before the change that brings it about was made, and is due once that is known.
-    if (read_until_ < reread_until_) {
-      const RunTime made = std::min(now, std::max(reread_from_, known_at(setup_.network, *epoch)));
-      forecast.warn_at = std::clamp(made, forecast.warn_at, forecast.change.at);
-    }
+    if (is_reread) forecast.warn_at = std::clamp(made, forecast.warn_at, forecast.change.at);
     schedule(forecast);
   }
   read_until_ = epoch->end;
-  cancel_outdated();
+  cancel_outdated(made);
   return true;
 }
 

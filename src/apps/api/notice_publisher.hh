@@ -70,7 +70,7 @@ class NoticePublisher {
   void forget_from(RunTime time);
   void withdraw(RunTime due, Step step, const ItemPointer& item);
   void cancel(const ItemPointer& item, RunTime due);
-  void cancel_outdated();
+  void cancel_outdated(RunTime changed);
   bool read_next_epoch(RunTime now);
   void schedule(const NoticePlan& forecast);
   void run_due();

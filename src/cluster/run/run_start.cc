@@ -104,6 +104,9 @@ void LocalWork::build() {
   header_.run = plan_.run;
   header_.offline = plan_.offline;
   if (plan_.offline) header_.apps.clear();
+  if (const Scenario& scenario = layout_->network.scenario();
+      starts_controller(plan_, scenario) && !scenario.control.command.empty())
+    header_.apps.push_back({std::string{kControllerName}, AppPlace::kOnFirstHost});
   if (plan_.replay) {
     header_.replay_of = plan_.replay->run;
     header_.replay_stop = plan_.replay->stop;

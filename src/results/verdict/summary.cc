@@ -179,16 +179,34 @@ void list_endpoints_down(HostSummary& lost, HostId host, const RunHeader& header
   }
 }
 
+// A host started the controller if it outlasted all those before it.
+std::vector<std::string> names_on_lost_first_hosts(const Summary& summary, const std::string& name) {
+  std::vector<std::string> names;
+  std::optional<RunTime> handed_on;
+  for (const HostSummary& host : summary.hosts) {
+    if (!host.down) break;
+    if (!names.empty() && host.down_at <= handed_on) continue;
+    names.push_back(names.empty() ? name : fmt::format("{}@{}", name, host.name));
+    handed_on = host.down_at;
+  }
+  return names;
+}
+
 void list_apps(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts) {
   std::set<std::string_view> ended;
   for (const HostFacts& host : hosts) {
     summary.apps.insert(summary.apps.end(), host.apps.begin(), host.apps.end());
     for (const AppExit& app : host.apps) ended.insert(app.name);
   }
+  const auto lose = [&](const std::string& name) {
+    if (!summary.running && !ended.contains(name)) summary.apps.push_back({.name = name, .is_lost = true});
+  };
   for (const auto& [name, endpoint] : header.apps) {
-    const HostId host = header.host_of_endpoint.at(index_of(endpoint));
-    if (!summary.running && !ended.contains(name) && summary.hosts.at(index_of(host)).down)
-      summary.apps.push_back({.name = name, .endpoint = endpoint, .is_lost = true});
+    if (endpoint == AppPlace::kOnFirstHost) {
+      std::ranges::for_each(names_on_lost_first_hosts(summary, name), lose);
+    } else if (summary.hosts.at(index_of(header.host_of_endpoint.at(index_of(endpoint)))).down) {
+      lose(name);
+    }
   }
   std::ranges::stable_sort(summary.apps, {}, &AppExit::name);
 }

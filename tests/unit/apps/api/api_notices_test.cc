@@ -260,13 +260,14 @@ TEST(Notices, AChangesWarningIsDueOnceThatIsKnownHoweverLateItIsSent) {
   EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3100ms, 1500ms, 1900ms)));
 }
 
-TEST(Notices, APlanThatASecondChangeAltersIsDueOnceThatIsKnown) {
+// One change announces a link's return at 3 s, and a second alters it. The publisher wakes `late` for that.
+std::vector<Notice> notices_of_an_altered_plan(Nanos late) {
   ApiRig rig(R"(notices.lead = "2 s")");
   Timeline timeline{rig.network, {}};
   EpochCursor builder{timeline};
   NoticePublisher board({rig.network, timeline, rig, rig}, {kA}, [](EndpointId, std::string_view) {});
   ChangeReader reader(rig.network.scenario());
-  const auto change = [&](unsigned epoch, const ChangeRequest& request) {
+  const auto change = [&](unsigned epoch, const ChangeRequest& request, Nanos stall) {
     const RunTime known{epoch * 100ms};
     builder.at(known - 100ms);
     builder.links_at(RunTime{5s});
@@ -275,13 +276,24 @@ TEST(Notices, APlanThatASecondChangeAltersIsDueOnceThatIsKnown) {
     timeline.release(reader.read(request, known).events);
     builder.at(known);
     builder.links_at(RunTime{5s});
-    rig.time = known;
-    while (board.advance() <= known + 1ms) std::this_thread::yield();  // Until it has read all again.
+    rig.time = known + stall;
+    while (board.advance() <= known + stall + 1ms) std::this_thread::yield();  // Until it has read all again.
   };
-  change(15, {"skein event", {"node=a", "down=true", "at=1700ms", "until=3s"}});
-  change(25, {"skein event", {"node=a", "delay=20ms"}});
-  EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3s, 1500ms, 1500ms)));
-  EXPECT_THAT(rig.notices, testing::Contains(is_notice(Notice::Kind::kPlanned, 3s, 2500ms, 2500ms)));
+  change(15, {"skein event", {"node=a", "down=true", "at=1700ms", "until=3s"}}, 0ms);
+  change(25, {"skein event", {"node=a", "delay=20ms"}}, late);
+  std::erase_if(rig.notices, [](const Notice& notice) { return notice.at != RunTime{3s}; });
+  return rig.notices;
+}
+
+TEST(Notices, APlanThatASecondChangeAltersIsDueOnceThatIsKnown) {
+  for (const Nanos late : {0ms, 30ms}) {
+    EXPECT_THAT(notices_of_an_altered_plan(late),
+                testing::ElementsAre(is_notice(Notice::Kind::kPlanned, 3s, 1s, 1s),  // A handover.
+                                     is_notice(Notice::Kind::kCancelled, 3s, 1500ms, 1500ms),
+                                     is_notice(Notice::Kind::kPlanned, 3s, 1500ms, 1500ms),
+                                     is_notice(Notice::Kind::kCancelled, 3s, 2500ms, 2500ms + late),
+                                     is_notice(Notice::Kind::kPlanned, 3s, 2500ms, 2500ms + late)));
+  }
 }
 
 }  // namespace
