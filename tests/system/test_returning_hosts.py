@@ -1,11 +1,16 @@
 """`cluster up` answers for the cluster's saved results, whatever the hosts' disks have been through."""
 
 import shutil
+import signal
 
 import pytest
+from promises.result import file_digests
 from support.estate import Estate, Place
+from support.processes import kill
 from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
 from support.scenario import scenario
+from test_dropped_hosts import file_with
+from test_lost_holders import MirroredRun
 
 STAYING = {"a": Place("m0")}
 LENT = {"b": Place("m1"), "c": Place("m2")}
@@ -20,13 +25,14 @@ def test_what_lent_hosts_removed_is_not_removed_when_they_return(skein, coming_b
     estate.up()
     estate.save_a_run()
     estate.save_a_run()
-    kept, removed = estate.saved[0].summary["run"], estate.saved.pop().summary["run"]
+    kept, theirs = (result.summary["run"] for result in estate.saved)
     lent = shutil.copy(estate.edit(**LENT).file, estate.file.with_name("lent.toml"))
     stand_ins = {"b": Place("m3"), "c": Place("m3", 7500)} if coming_back == "for stand-ins" else {}
     estate.edit(**STAYING, **stand_ins).up()
-    skein("rm", removed, *estate.options)
+    skein("rm", theirs, *estate.options)
     skein("cluster", "up", lent, "--ssh", estate.ssh, "--skein", PROGRAM)
     skein("rm", kept, "--cluster", lent)
+    skein("fetch", theirs, "--out", "theirs", "--cluster", lent)
     if coming_back != "running":
         skein("cluster", "down", lent)
     if coming_back == "renamed":
@@ -39,7 +45,153 @@ def test_what_lent_hosts_removed_is_not_removed_when_they_return(skein, coming_b
         (skein.folder / "m2/ssh-down").unlink()
     estate.up()
     estate.assert_nothing_is_lost()
-    assert removed not in skein("runs", *estate.options).stdout
+
+
+class SplitCluster:
+    """Has saved a run. Its file then keeps h0, and the other hosts serve under another, which removes the run."""
+
+    def __init__(self, skein, cluster):
+        self.cluster = cluster
+        self.run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
+        self.head, *hosts = cluster.file.read_text().split("[[hosts]]")
+        self.hosts = dict(zip(cluster.names, hosts))
+        self.lent = cluster.file.with_name("lent.toml")
+        for file, names in (cluster.file, ["h0"]), (self.lent, cluster.names[1:]):
+            skein("cluster", "up", self.write(file, *names))
+        skein("rm", self.run, "--cluster", self.lent)
+
+    def write(self, file, *names):
+        file.write_text("[[hosts]]".join([self.head, *map(self.hosts.get, names)]))
+        return file
+
+
+@pytest.mark.parametrize("keeper", ["running", "down", "on an empty disk"])
+def test_a_host_that_returns_by_hand_removes_no_result(skein, local_cluster, keeper):
+    cluster = local_cluster(2)
+    split = SplitCluster(skein, cluster)
+    skein("cluster", "down", split.lent)
+    if keeper != "running":
+        cluster.down()
+    split.write(cluster.file, "h0", "h1")
+    skein("cluster", "up", cluster.file, "--here", "h1")
+    if keeper == "on an empty disk":
+        store = cluster.folder / "h0/store"
+        unmounted = store.rename(skein.folder / "unmounted")
+        cluster.up()
+        cluster.down()
+        shutil.rmtree(store)
+        unmounted.rename(store)
+    cluster.up()
+    assert [(row["run"], row["copies"]) for row in skein("runs", "--json", *cluster.options).json()] == [
+        (split.run, 2)
+    ]
+    skein("rm", split.run, *cluster.options)
+    assert not list(cluster.folder.glob("h?/store/runs/*"))
+
+
+@pytest.mark.parametrize("first", [("--here", "h1"), ()], ids=["by hand", "by up"])
+def test_a_host_that_has_returned_keeps_a_result_from_the_next_to_return(skein, local_cluster, first):
+    cluster = local_cluster(3)
+    split = SplitCluster(skein, cluster)
+    skein("cluster", "down", split.lent)
+    skein("cluster", "up", split.write(cluster.file, "h0", "h1"), *first)
+    cluster.up()
+    cluster.down()
+    cluster.up()
+    skein("cluster", "up", split.write(cluster.file, "h1"))
+    skein("cluster", "up", split.write(cluster.file, "h1", "h2"), "--here", "h2")
+    cluster.up()
+    skein("fetch", split.run, "--out", "fetched", *cluster.options)
+
+
+def test_a_stopped_cluster_whose_file_is_renamed_does_not_join_its_lent_hosts(skein, local_cluster):
+    cluster = local_cluster(2)
+    split = SplitCluster(skein, cluster)
+    cluster.down()
+    renamed = split.write(cluster.file.rename(cluster.file.with_name("new.toml")), "h0", "h1")
+    skein("cluster", "up", renamed)
+    renamed.rename(cluster.file)
+    skein("fetch", split.run, "--out", "fetched", *cluster.options)
+
+
+@pytest.mark.parametrize("comes_back", ["into the file", "only to hand over"])
+def test_a_dropped_hosts_leftovers_revive_no_removed_run(skein, local_cluster, comes_back):
+    cluster = local_cluster(2)
+    run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
+    whole = cluster.file.read_text()
+    cluster.down()
+    cluster.file.write_text(whole.rpartition("[[hosts]]")[0])
+    cluster.up()
+    skein("rm", run, *cluster.options)
+    if comes_back == "into the file":
+        cluster.file.write_text(whole)
+    else:
+        former = cluster.file.with_name("former.toml")
+        former.write_text(whole)
+        skein("cluster", "up", former, "--here", "h1")
+    cluster.up()
+    assert skein("runs", "--json", *cluster.options).json() == []
+
+
+@pytest.mark.parametrize("are_down", [False, True])
+def test_halves_that_go_back_to_the_first_file_keep_each_others_results(skein, local_cluster, are_down):
+    cluster = local_cluster(2)
+    runs = [
+        skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"] for _ in "ab"
+    ]
+    halves = [file_with(cluster, name) for name in cluster.names]
+    for half in halves:
+        skein("cluster", "up", half)
+    for half, run in zip(halves, runs):
+        skein("rm", run, "--cluster", half)
+        if are_down:
+            skein("cluster", "down", half)
+    cluster.up()
+    assert [(row["run"], row["state"]) for row in skein("runs", "--json", *cluster.options).json()] == [
+        (run, "saved") for run in runs
+    ]
+
+
+@pytest.mark.parametrize("moved", ["a", "b"], ids=["the remover", "the one that missed it"])
+def test_a_removal_outlasts_the_edit_of_an_address(skein, moved):
+    places = {"a": Place("m0"), "b": Place("m1")}
+    estate = Estate(skein, 3).edit(**places)
+    estate.up()
+    estate.save_a_run()
+    run = estate.saved.pop().summary["run"]
+    estate.crash("m1")
+    skein("rm", run, *estate.options, expect=INCOMPLETE)
+    estate.down()
+    (skein.folder / places[moved].machine / ".local").rename(skein.folder / "m2/.local")
+    estate.edit(**{**places, moved: Place("m2")}).up()
+    assert skein("runs", "--json", *estate.options).json() == []
+
+
+def test_an_heir_writes_no_result_before_it_has_been_handed_the_saved_one(skein, local_cluster):
+    cluster = local_cluster(2)
+    run = MirroredRun(skein, cluster, 1)
+    run.wait_for_mirror_on("h1")
+    run.client.signal(signal.SIGKILL)
+    kill(cluster.pid("h0"))
+    first, second = (file_with(cluster, name).read_text() for name in cluster.names)
+    cluster.file.write_text(second)
+    cluster.up()
+    skein("fetch", run.id, "--out", "before", *cluster.options)
+    cluster.file.write_text(first)
+    cluster.up()
+    skein("fetch", run.id, "--out", "after", *cluster.options)
+    assert file_digests(skein.folder / "after") == file_digests(skein.folder / "before")
+
+
+def test_hosts_are_still_stopped_after_the_clusters_folder_has_been_renamed(skein):
+    estate = Estate(skein, 2).edit(a=Place("m0"))
+    estate.up()
+    (first,) = (int(file.read_text()) for file in estate.files_on("m0", "a.pid"))
+    estate.file = estate.file.parent.rename(skein.folder / "renamed") / estate.file.name
+    estate.options = ("--cluster", estate.file)
+    estate.up()
+    estate.edit(b=Place("m1")).up()
+    assert first not in skein.processes()
 
 
 @pytest.mark.parametrize("is_hidden", [False, True])

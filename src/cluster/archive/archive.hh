@@ -124,6 +124,7 @@ class Archive final : public Results {
   // Throws RecordsMissing unless `first` accounts for every host of the run and for its files, and `view`
   // shows that the run cannot have been saved before.
   void require_records(const RunView& view, const Revision& first) const;
+  bool is_heir() const { return is_replicated() && replicator_->attendance().arrival().is_heir; }
   bool sees_every_author(const RunView& view) const;
   void conclude_with_every_author(RunView& view, Author author);
   void add_late_revision(const RunView& view, std::vector<Revision>& revisions);

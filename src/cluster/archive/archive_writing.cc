@@ -237,8 +237,8 @@ RepairReport Archive::maintain(bool scrub, bool at_once) {
         const auto has_own_hosts = [&, id = run] {
           return replicator_->attendance().knows_every_author(id) && sees_every_author(look_up(id, 0));
         };
-        const bool can_write =
-            !view.running && (view.has_every_host() || (!view.has_revision() && has_own_hosts()));
+        const bool can_write = !view.running && !is_heir() &&
+                               (view.has_every_host() || (!view.has_revision() && has_own_hosts()));
         if (!can_write || (!at_once && watched.rounds_waited++ <= index_of(replicator_->self()))) {
           replicator_->survey_soon();
           continue;

@@ -36,8 +36,9 @@ Host::Host(HostOptions options)
       credentials_(cluster_.credentials, spec_.name),
       claim_(claim_data_folder(spec_.data)),
       store_(options.shared_store.empty() ? spec_.data / "store" : options.shared_store),
-      replicator_(options.shared_store.empty() ? std::make_unique<Replicator>(store_, cluster_, credentials_)
-                                               : nullptr),
+      replicator_(options.shared_store.empty()
+                      ? std::make_unique<Replicator>(store_, cluster_, credentials_, options.arrival)
+                      : nullptr),
       archive_(store_, {.replicator = replicator_.get()}),
       context_{cluster_, credentials_, archive_},
       disk_watch_(

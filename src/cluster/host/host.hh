@@ -22,6 +22,7 @@ struct HostOptions {
   // For a host that lives for one run: the store that it shares with the others, in place of copies.
   std::filesystem::path shared_store;
   bool is_by_cluster_up = false;
+  Arrival arrival;
 };
 
 // A host's process: it answers clients and peers, keeps its store, and takes part in one run at a time.

@@ -200,10 +200,11 @@ void Host::answer(ControlChannel& client, const AskExec& request) {
   session.serve(client);
 }
 
-void Host::answer(ControlChannel& client, const AskRepair& /*request*/) {
+void Host::answer(ControlChannel& client, const AskRepair& request) {
   wait_until_restored();
   const std::vector<std::string> unsaved =
       rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
+  if (request.is_handed_over && replicator_) replicator_->end_arrival();
   std::vector<std::string> trouble = repair(true, true);
   // They may be what takes the room.
   if (!trouble.empty()) trouble.insert(trouble.end(), unsaved.begin(), unsaved.end());
@@ -214,8 +215,15 @@ void Host::answer(ControlChannel& client, const AskTakeOver& request) {
   wait_until_restored();
   Cluster both{cluster_.file, cluster_.credentials, request.staying};
   both.hosts.insert(both.hosts.end(), request.leaving.begin(), request.leaving.end());
-  client.send(Done{Replicator(store_, std::move(both), credentials_)
-                       .take_over(request.staying.size(), request.with_removals)});
+  std::set<HostId> lapsed;
+  for (size_t host = request.staying.size(); host < both.hosts.size(); ++host) {
+    if (std::ranges::any_of(request.lapsed,
+                            [&](const HostSpec& each) { return each.is_at(both.hosts[host]); }))
+      lapsed.insert(static_cast<HostId>(host));
+  }
+  const Arrival arrival = replicator_ ? replicator_->attendance().arrival() : Arrival{};
+  client.send(Done{Replicator(store_, std::move(both), credentials_, arrival)
+                       .take_over(request.staying.size(), request.with_removals, std::move(lapsed))});
 }
 
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {

@@ -46,12 +46,12 @@ inline auto fields(Scene& m) { return std::tie(m.header, m.machine, m.critical_c
 inline auto fields(AskStop& m) { return std::tie(m.run); }
 inline auto fields(AskChange& m) { return std::tie(m.run, m.keys); }
 inline auto fields(ChangeMade& m) { return std::tie(m.at, m.at_unix_ns); }
-inline auto fields(AskRepair& /*m*/) { return std::tie(); }
+inline auto fields(AskRepair& m) { return std::tie(m.is_handed_over); }
 inline auto fields(AskShutDown& /*m*/) { return std::tie(); }
 inline auto fields(AskSetup& /*m*/) { return std::tie(); }
 inline auto fields(HostSpec& m) { return std::tie(m.name, m.address, m.port, m.listen, m.data_in_file); }
 inline auto fields(Setup& m) { return std::tie(m.hosts, m.file, m.data, m.is_by_cluster_up, m.process); }
-inline auto fields(AskTakeOver& m) { return std::tie(m.staying, m.leaving, m.with_removals); }
+inline auto fields(AskTakeOver& m) { return std::tie(m.staying, m.leaving, m.with_removals, m.lapsed); }
 inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }

@@ -142,7 +142,9 @@ struct ChangeMade {
   int64_t at_unix_ns = 0;
 };
 // Answer: Done, when the host has restored its copies.
-struct AskRepair {};
+struct AskRepair {
+  bool is_handed_over = false;  // See Arrival.
+};
 // Answer: Done; then the process ends. A host that is in a run declines.
 struct AskShutDown {};
 // Answer: Setup.
@@ -158,7 +160,8 @@ struct Setup {
 // Answer: Done, with the trouble.
 struct AskTakeOver {
   std::vector<HostSpec> staying, leaving;
-  bool with_removals = true;  // Not if they may be those of another cluster.
+  bool with_removals = true;     // Not if they may be those of another cluster.
+  std::vector<HostSpec> lapsed;  // Those of `leaving` that have been out of the cluster for a while.
 };
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {

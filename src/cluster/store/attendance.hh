@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/scheduler.hh"
+#include "cluster/store/arrival.hh"
 #include "cluster/store/open_mirrors.hh"
 
 namespace skein {
@@ -49,6 +50,9 @@ class Attendance {
   bool is_caught_up() const { return caught_up_; }
   void mark_caught_up() { caught_up_ = true; }
 
+  Arrival arrival() const { return arrival_; }
+  void set_arrival(Arrival arrival) { arrival_ = arrival; }
+
   OpenMirrors& open_mirrors() { return open_mirrors_; }
 
  private:
@@ -60,6 +64,7 @@ class Attendance {
   std::vector<std::string> unrescued_;
   std::set<std::string, std::less<>> attended_, yielded_to_others_;
   std::atomic<bool> caught_up_ = false;
+  std::atomic<Arrival> arrival_{Arrival{}};
 };
 
 }  // namespace skein

@@ -16,6 +16,7 @@ struct Holding {
   std::vector<HostId> holders;  // Positions in the cluster file.
   std::vector<Holding>
       rivals;  // Other contents under the same key. Only the run's result can tell which is right.
+  Roll roll;   // Of a tombstone.
 
   bool is_held_by(HostId host) const {
     return std::find(holders.begin(), holders.end(), host) != holders.end();
@@ -32,8 +33,9 @@ struct Catalog {
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;
   size_t witnesses = 0;
-  unsigned votes = 0;         // Of the disks outside it. See Store::votes_on.
-  bool has_unsealed = false;  // Some host has a stream of it that is not yet an object.
+  unsigned votes = 0;          // Of the disks outside it. See Store::votes_on.
+  bool has_unsealed = false;   // Some host has a stream of it that is not yet an object.
+  bool has_overruled = false;  // Some host has a tombstone that does not count. See removals.hh.
   bool all_caught_up = true, any_caught_up = false;
 
   bool has_every_host() const { return unreachable.empty(); }

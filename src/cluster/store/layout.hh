@@ -13,6 +13,8 @@ inline constexpr const char* kRunsFolder = "runs";
 inline constexpr const char* kOpenFolder = "open";
 inline constexpr const char* kDamagedFolder = "damaged";
 inline constexpr const char* kRemovedFolder = "removed";
+// Holds the tombstones that turned out to be another cluster's.
+inline constexpr const char* kWithdrawnFolder = "withdrawn";
 // Holds a file RUN, with its own identity in it, for each run that this disk's host has been in.
 inline constexpr const char* kAttendedFolder = "attended";
 inline constexpr const char* kMirroredFolder = "mirrored";
@@ -22,6 +24,9 @@ inline constexpr const char* kIndexesFolder = "indexes";
 inline constexpr const char* kSpareFolder = "spare";
 // Holds a folder RUN.N of applications' output for each host that has yet to make an object of it.
 inline constexpr const char* kUnsavedFolder = "unsaved";
+
+// A file: see Store::company.
+inline constexpr const char* kCompanyFile = "company";
 
 inline std::string path_in(std::string folder, const std::string& name) { return (folder += '/') += name; }
 

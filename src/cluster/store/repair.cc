@@ -53,6 +53,23 @@ RepairReport Replicator::repair(bool scrub) {
   }
 }
 
+void Replicator::end_arrival() {
+  const bool is_joining = attendance_.arrival().is_joining;
+  if (is_joining) {
+    survey_soon();
+    repair(false);
+  }
+  attendance_.set_arrival({.is_joining = is_joining && !attendance_.is_caught_up()});
+}
+
+void Replicator::keep_company(bool is_settled) {
+  Roll company = everyone();
+  if (!is_settled)
+    std::erase_if(company,
+                  [before = store_.company()](const std::string& host) { return !before.contains(host); });
+  store_.note_company(company);
+}
+
 RepairReport Replicator::try_repair() {
   store_.recover();
   if (store_.has_newly_recovered()) amiss_ = true;
@@ -84,9 +101,13 @@ RepairReport Replicator::try_repair() {
       continue;
     }
     if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
-    if (holding.info.key.name == kTombstone && !store_.is_removed(holding.info.key.run)) is_behind = true;
+    if (holding.info.key.name != kTombstone) continue;
+    const std::string& run = holding.info.key.run;
+    if (!store_.is_removed(run)) is_behind = true;
+    store_.widen_removal(run, holding.roll.empty() && all.has_every_host() ? everyone() : holding.roll);
   }
   if (all.has_every_host() && !is_behind) attendance_.mark_caught_up();
+  keep_company(all.has_every_host() && !all.has_overruled && !attendance_.arrival().is_joining);
   for (const auto& [key, why] : store_.contents().damaged) {
     report.problems.push_back(
         fmt::format("{} is damaged, and no sound copy could be had ({})", key.text(), why));
@@ -145,7 +166,9 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
     holders.push_back(self());
   }
 
-  const auto give = [&](HostId, Transfer& transfer) { transfer.give(holding.info); };
+  const auto give = [&](HostId, Transfer& transfer) {
+    is_tombstone ? transfer.give_tombstone(key.run, holding.roll) : transfer.give(holding.info);
+  };
   for (std::vector<HostId> next = lacking(); !next.empty(); next = lacking()) {
     std::erase(untried, next.front());
     if (const Visit visit = peers_.visit(next.front(), give); visit.succeeded()) {
@@ -160,7 +183,8 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
 }
 
 // Every host that stays does this at once, and all come to the same holders.
-std::vector<std::string> Replicator::take_over(size_t staying, bool with_removals) {
+std::vector<std::string> Replicator::take_over(size_t staying, bool with_removals, std::set<HostId> lapsed) {
+  lapsed_ = std::move(lapsed);
   close_mirrors({});  // A machine that dies closes no connection.
   const Catalog all = catalog();
   if (!all.has_every_host()) return {fmt::format("cannot reach {}", fmt::join(all.unreachable, ", "))};

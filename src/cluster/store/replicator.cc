@@ -1,17 +1,22 @@
 #include "cluster/store/replicator.hh"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "cluster/store/object_file.hh"
+#include "cluster/store/removals.hh"
 #include "cluster/store/tls_network.hh"
 
 namespace skein {
 
-Replicator::Replicator(Store& store, Cluster cluster, Credentials credentials)
+Replicator::Replicator(Store& store, Cluster cluster, Credentials credentials, Arrival arrival)
     : Replicator(store,
                  std::make_unique<TlsNetwork>(std::move(cluster), std::move(credentials), store.folder()),
-                 system_scheduler()) {}
+                 system_scheduler()) {
+  attendance_.set_arrival(arrival);
+}
 
 Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler)
     : store_(store),
@@ -72,11 +77,15 @@ void Replicator::announce(const ObjectKey& key) {
   if (std::cmp_less(std::ranges::count_if(visits, &Visit::succeeded), peers_.count())) amiss_ = true;
 }
 
+Roll Replicator::everyone() const {
+  const std::vector<std::string>& entries = peers_.network().roll_entries();
+  return {entries.begin(), entries.end()};
+}
+
 SaveReport Replicator::remove(const std::string& run) {
-  store_.remove(run);
-  SaveReport report = spread(run, {self()}, hosts(), [&](HostId, Transfer& transfer) {
-    transfer.give({{run, kTombstone}});
-  });
+  store_.remove(run, everyone());
+  SaveReport report = spread(run, {self()}, hosts(),
+                             [&](HostId, Transfer& transfer) { transfer.give_tombstone(run, everyone()); });
   report.saved = report.copies == hosts();
   return report;
 }
@@ -151,13 +160,31 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
       unreachable.push_back(peers_.name_of(visit.peer));
     }
   }
+  Removals removals = judge_removals(inventories, peers_.network().roll_entries(), lapsed_);
+  for (const auto& [removed, roll] : inventories.front().second.rolls) {
+    if (const auto keeper = removals.overruled.find(removed); keeper != removals.overruled.end())
+      withdraw_removal(removed, roll, keeper->second);
+  }
   Catalog catalog = combine(inventories);
+  catalog.has_overruled = !removals.overruled.empty();
+  for (Holding& holding : catalog.objects) {
+    if (holding.info.key.name == kTombstone) holding.roll = std::move(removals.upheld[holding.info.key.run]);
+  }
   for (const auto& [host, inventory] : inventories) {
     if (inventory.witness) catalog.attendees.insert(peers_.name_of(host));
   }
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);
   return catalog;
+}
+
+void Replicator::withdraw_removal(const std::string& run, const Roll& seen, HostId keeper) try {
+  store_.withdraw_removal(run, seen);
+  spdlog::warn("run {} is back: it was removed from a cluster without {}, which has it", run,
+               peers_.name_of(keeper));
+  amiss_ = true;
+} catch (const std::system_error& error) {
+  spdlog::debug("run {} keeps its tombstone here for now: {}", run, error.what());
 }
 
 bool Replicator::has_sound_copy(const ObjectInfo& info) {
@@ -169,7 +196,7 @@ bool Replicator::fetch(const Holding& holding) {
   const ObjectKey& key = holding.info.key;
   if (key.name == kTombstone) {
     try {
-      store_.remove(key.run);
+      store_.remove(key.run, holding.roll);
       return true;
     } catch (const std::system_error&) {
       return false;

@@ -42,7 +42,7 @@ struct RepairReport {
 class Replicator {
  public:
   // credentials.name() says which host this is.
-  Replicator(Store& store, Cluster cluster, Credentials credentials);
+  Replicator(Store& store, Cluster cluster, Credentials credentials, Arrival arrival = {});
   Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler);
 
   HostId self() const { return peers_.self(); }
@@ -80,8 +80,10 @@ class Replicator {
   // Until the first call, peers are told that runs with output in unsaved/ have not ended: store that first.
   RepairReport repair(bool scrub);
   // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
-  // without them, and returns what went wrong.
-  std::vector<std::string> take_over(size_t staying, bool with_removals);
+  // without them, and returns what went wrong. The `lapsed` ones have missed removals since they left.
+  std::vector<std::string> take_over(size_t staying, bool with_removals, std::set<HostId> lapsed);
+  // No host has anything left to hand over. One that is joining goes on doing so until it has caught up.
+  void end_arrival();
   // Who should mirror this host in a run. Of hosts that are as far apart from it, the run's `others` come
   // first, in their order.
   std::vector<HostId> mirror_holders(const std::string& run, std::vector<HostId> others) const;
@@ -99,12 +101,16 @@ class Replicator {
   size_t mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
               RepairReport& report);
   Catalog survey(std::string_view run, StoreMessage::Kind request);
+  void withdraw_removal(const std::string& run, const Roll& seen, HostId keeper);
+  Roll everyone() const;
+  void keep_company(bool is_settled);
   bool has_sound_copy(const ObjectInfo& info);
 
   Store& store_;
   Scheduler& scheduler_;
   StorePeers peers_;
   Attendance attendance_;
+  std::set<HostId> lapsed_;           // Only in a takeover, which has a Replicator of its own.
   std::atomic<bool> amiss_{true};     // Something is known to have too few copies.
   std::unique_ptr<Mutex> repairing_;  // Guards those below.
   bool is_scrub_due_ = false;

@@ -14,6 +14,7 @@
 #include "cluster/store/disk.hh"
 #include "cluster/store/object.hh"
 #include "cluster/store/object_content.hh"
+#include "cluster/store/roll.hh"
 
 namespace skein {
 
@@ -142,8 +143,19 @@ class Store {
   std::unique_ptr<DiskLock> lock_revisions();
 
   // Leaves a tombstone and deletes the rest, on a full disk too. The run takes no more objects.
-  void remove(const std::string& run);
+  void remove(const std::string& run, const Roll& roll = {});
   bool is_removed(const std::string& run);
+  Roll roll_of(const std::string& run);
+  // Adds those hosts to the run's tombstone, if there is one and the disk allows.
+  void widen_removal(const std::string& run, const Roll& roll);
+  // Lets the run take objects again, unless the tombstone's roll is no longer `seen`.
+  void withdraw_removal(const std::string& run, const Roll& seen);
+  // With no run: of all runs.
+  RollsByRun withdrawn_removals(std::string_view run);
+  // The hosts that were in this one's cluster file when it last caught up, and have been ever since.
+  Roll company();
+  // If the disk refuses, it has none.
+  void note_company(const Roll& company);
   // Deletes this store's copy of a mirror, unless it has a revision of the run, which may count on that.
   void drop_mirror(const ObjectKey& key);
 
@@ -192,6 +204,10 @@ class Store {
   // store_removal.cc
   void adopt_old_tombstones();
   void finish_removals();
+  Roll read_roll(const std::string& path);
+  // Both under the store's lock. The second does nothing if the disk refuses.
+  void write_roll(const std::string& path, const Roll& roll);
+  void add_to_roll(const std::string& run, Roll roll);
   void purge(const std::string& run);
 
   const std::unique_ptr<Disk> disk_;

@@ -28,6 +28,8 @@ class StoreNetwork {
 
   // Every host of the cluster, in the file's order.
   virtual const std::vector<std::string>& hosts() const = 0;
+  // The same, as a Roll has them.
+  virtual const std::vector<std::string>& roll_entries() const { return hosts(); }
   virtual HostId self() const = 0;
   // Throws Refused if the host is there but says no.
   virtual std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) = 0;

@@ -7,7 +7,8 @@
 #include "cluster/store/object_file.hh"
 #include "cluster/store/store.hh"
 
-// Tombstones are empty files, so that they need no room. They lie outside runs/, so that no backup has any.
+// A tombstone may be an empty file, so that it needs no room. They lie outside runs/, so that no backup has
+// any.
 namespace skein {
 namespace {
 
@@ -77,10 +78,11 @@ void Store::adopt_old_tombstones() {
   }
 }
 
-void Store::remove(const std::string& run) {
+void Store::remove(const std::string& run, const Roll& roll) {
   if (!is_run_name(run)) throw StoreError(run + " cannot name a run");
   {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+    add_to_roll(run, roll);
     const bool was_removed = is_removed(run);
     const auto leave_tombstone = [&] {
       disk_->make_folder(kRemovedFolder);
@@ -113,6 +115,76 @@ void Store::remove(const std::string& run) {
   }
   purge(run);
   recover();  // A stream that a full disk left unsealed takes room too.
+  widen_removal(run, roll);
+}
+
+Roll Store::read_roll(const std::string& path) try {
+  constexpr uint64_t kLongestRoll = 64 << 10;
+  const std::unique_ptr<DiskFile> file = disk_->open(path);
+  std::string text(file ? std::min(file->size(), kLongestRoll) : 0, '\0');
+  if (file) text.resize(file->read(text.data(), text.size(), 0));
+  return roll_in(text);
+} catch (const std::system_error& error) {
+  if (!is_unreadable(error)) throw;
+  return {};
+}
+
+Roll Store::roll_of(const std::string& run) { return read_roll(path_in(kRemovedFolder, run)); }
+
+// After a failure, the next recover() clears the file away.
+void Store::write_roll(const std::string& path, const Roll& roll) {
+  const std::unique_ptr<DiskFile> file = disk_->create_locked(path_in(kOpenFolder, "roll"));
+  file->append(text_of(roll));
+  file->sync();
+  disk_->rename(file->path(), path);
+}
+
+void Store::add_to_roll(const std::string& run, Roll roll) try {
+  Roll noted = roll_of(run);
+  if (std::ranges::includes(noted, roll)) return;
+  roll.merge(noted);
+  disk_->make_folder(kRemovedFolder);
+  write_roll(path_in(kRemovedFolder, run), roll);
+} catch (const std::system_error& error) {
+  spdlog::debug("the tombstone of run {} does not yet name its hosts: {}", run, error.what());
+}
+
+Roll Store::company() { return read_roll(kCompanyFile); }
+
+void Store::note_company(const Roll& company) try {
+  if (company == this->company()) return;
+  const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+  disk_->remove(kCompanyFile);
+  disk_->sync_folder("");
+  write_roll(kCompanyFile, company);
+} catch (const std::system_error& error) {
+  spdlog::debug("the store's company is not noted: {}", error.what());
+}
+
+void Store::widen_removal(const std::string& run, const Roll& roll) {
+  if (std::ranges::includes(roll_of(run), roll)) return;
+  unless_read_only([&] {
+    const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+    if (is_removed(run)) add_to_roll(run, roll);
+  });
+}
+
+void Store::withdraw_removal(const std::string& run, const Roll& seen) {
+  const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+  if (!is_removed(run) || roll_of(run) != seen) return;
+  disk_->make_folder(kWithdrawnFolder);
+  disk_->rename(path_in(kRemovedFolder, run), path_in(kWithdrawnFolder, run));
+  // A tombstone that came back would delete the copies that are made from now on.
+  for (const char* const folder : {kWithdrawnFolder, kRemovedFolder, ""}) disk_->sync_folder(folder);
+}
+
+RollsByRun Store::withdrawn_removals(std::string_view run) {
+  RollsByRun rolls;
+  for (const std::string& each : disk_->names_in(kWithdrawnFolder)) {
+    if (is_run_name(each) && (run.empty() || each == run))
+      rolls[each] = read_roll(path_in(kWithdrawnFolder, each));
+  }
+  return rolls;
 }
 
 // A tombstone is only a name, so it counts even if the system cannot read its file.
@@ -150,8 +222,8 @@ void Store::purge(const std::string& run) {
   disk_->sync_folder(kRemovedFolder);
   disk_->sync_folder("");
   try {
-    for (const char* const folder :
-         {kAttendedFolder, kMirroredFolder, kVouchedFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
+    for (const char* const folder : {kAttendedFolder, kMirroredFolder, kVouchedFolder, kWithdrawnFolder,
+                                     kDamagedFolder, kIndexesFolder, kRunsFolder})
       disk_->remove(path_in(folder, run));
   } catch (const std::system_error& error) {
     // The removal has not failed, and to give it again as `rm last` would take another run.

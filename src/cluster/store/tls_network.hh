@@ -28,6 +28,7 @@ class TlsNetwork final : public StoreNetwork {
   TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder);
 
   const std::vector<std::string>& hosts() const override { return names_; }
+  const std::vector<std::string>& roll_entries() const override { return roll_entries_; }
   HostId self() const override { return cluster_.find(dialer_.credentials().name()); }
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
   StoreSites sites() const override;
@@ -38,7 +39,7 @@ class TlsNetwork final : public StoreNetwork {
 
   const Cluster cluster_;
   Dialer dialer_;
-  std::vector<std::string> names_, addresses_;
+  std::vector<std::string> names_, addresses_, roll_entries_;
   std::string own_site_;  // As it is sent.
   mutable std::mutex mutex_;
   std::map<size_t, StoreSite> told_;  // Guarded by mutex_.

@@ -17,7 +17,7 @@ constexpr uint64_t kSlowDiskRate = 10'000'000;
 
 bool has_info(Kind kind) {
   return kind == Kind::kGet || kind == Kind::kOffer || kind == Kind::kInfo || kind == Kind::kDamaged ||
-         kind == Kind::kBusy;
+         kind == Kind::kBusy || kind == Kind::kWithdrawn;
 }
 
 }  // namespace
@@ -35,7 +35,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kUnsealed) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kWithdrawn) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -56,6 +56,10 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
   votes = store.votes_on(std::string{run});
   has_unsealed = !run.empty() && store.has_unfinished(std::string{run});
   objects = std::move(contents.objects);
+  for (const ObjectInfo& info : objects) {
+    if (info.key.name == kTombstone) rolls[info.key.run] = store.roll_of(info.key.run);
+  }
+  withdrawn = store.withdrawn_removals(run);
   for (const auto& [key, why] : contents.damaged) damaged.push_back(key);
 }
 
@@ -63,6 +67,7 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
 Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run, Kind request,
                          const Store::WillRead& will_read) {
   Inventory inventory{.caught_up = attendance.is_caught_up(), .attended = attendance.has_attended(run)};
+  if (attendance.arrival().is_joining) inventory.company = store.company();
   const auto note_running = [&] {
     for (std::string& open : attendance.open_runs()) {
       if (run.empty() || open == run) inventory.running.push_back(std::move(open));
@@ -100,7 +105,14 @@ Inventory Transfer::list(std::string_view run, Kind request) {
   for (StoreMessage item; (item = receive()).kind != Kind::kDone;) {
     switch (item.kind) {
       case Kind::kInfo:
+        if (item.info.key.name == kTombstone) inventory.rolls[item.info.key.run] = roll_in(item.text);
         inventory.objects.push_back(std::move(item.info));
+        break;
+      case Kind::kWithdrawn:
+        inventory.withdrawn[item.info.key.run] = roll_in(item.text);
+        break;
+      case Kind::kJoining:
+        inventory.company = roll_in(item.text);
         break;
       case Kind::kDamaged:
         inventory.damaged.push_back(std::move(item.info.key));
@@ -134,7 +146,13 @@ Inventory Transfer::list(std::string_view run, Kind request) {
 }
 
 void Transfer::send_inventory(const Inventory& inventory) {
-  for (const ObjectInfo& info : inventory.objects) send({.kind = Kind::kInfo, .info = info});
+  for (const ObjectInfo& info : inventory.objects) {
+    const std::string roll = info.key.name == kTombstone ? text_of(inventory.rolls.at(info.key.run)) : "";
+    send({.kind = Kind::kInfo, .info = info, .text = roll});
+  }
+  for (const auto& [run, roll] : inventory.withdrawn)
+    send({.kind = Kind::kWithdrawn, .info = {{run, kTombstone}}, .text = text_of(roll)});
+  if (!inventory.company.empty()) send({.kind = Kind::kJoining, .text = text_of(inventory.company)});
   for (const ObjectKey& key : inventory.damaged) send({.kind = Kind::kDamaged, .info = {key}});
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
@@ -153,6 +171,11 @@ void Transfer::give(const ObjectInfo& info, const ContentSource& content, uint64
     send({.kind = Kind::kInfo, .info = info});
     content([&](std::string_view block) { send({.kind = Kind::kBlock, .text = block}); });
   });
+}
+
+void Transfer::give_tombstone(const std::string& run, const Roll& roll) {
+  send({.kind = Kind::kOffer, .info = {{run, kTombstone}}, .text = text_of(roll)});
+  receive(Kind::kDone, Kind::kDone);
 }
 
 void Transfer::offer(const ObjectInfo& info, uint64_t spare, const std::function<void()>& send_content) {
@@ -209,19 +232,20 @@ void Transfer::send_object(const ObjectKey& key) {
   }
 }
 
-void Transfer::accept(const ObjectInfo& offered, uint64_t spare) {
+void Transfer::accept(const StoreMessage& offer) {
+  const ObjectInfo& offered = offer.info;
   const ObjectKey& key = offered.key;
-  if (key.name == kTombstone) return store_.remove(key.run);
+  if (key.name == kTombstone) return store_.remove(key.run, roll_in(offer.text));
   const std::optional<ObjectInfo> held = store_.find(key);
   if (held && (*held == offered || held->supersedes(offered)) && store_.verify(key)) return;
-  const auto room = store_.reserve_room(offered, spare);
+  const auto room = store_.reserve_room(offered, offer.spare);
   take(key);
 }
 
 void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
   if (request.kind == Kind::kGet) return send_object(request.info.key);
   if (request.kind == Kind::kCloseMirrors) return attendance.open_mirrors().close(std::string(request.text));
-  if (request.kind == Kind::kOffer) return accept(request.info, request.spare);
+  if (request.kind == Kind::kOffer) return accept(request);
   if (request.kind != Kind::kList && request.kind != Kind::kYield && request.kind != Kind::kYieldToAttendee)
     throw WireError("a store message is out of turn");
   const auto will_read = [this](const ObjectKey& key, uint64_t bytes) {

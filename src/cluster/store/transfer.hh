@@ -32,6 +32,8 @@ struct StoreMessage {
     kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
     kVote,
     kUnsealed,
+    kJoining,  // `text` is a Roll, as it is in the next, and in a kInfo or kOffer of a tombstone.
+    kWithdrawn,
   };
 
   Kind kind = Kind::kDone;
@@ -56,6 +58,8 @@ struct Inventory {
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
   unsigned votes = 0;                // See Store::votes_on.
   bool has_unsealed = false;         // Some stream of that run, as on a disk that has turned read-only.
+  Roll company;                      // Only of a host that is joining. See Store::company.
+  RollsByRun rolls, withdrawn;       // Of its tombstones, and of those that it has withdrawn.
 
   // With no run: of all runs.
   void add(Store& store, std::string_view run, const Store::WillRead& will_read = {});
@@ -75,6 +79,7 @@ class Transfer {
   void give(const ObjectInfo& info, uint64_t spare = 0);
   // The same for an object that is not in this store.
   void give(const ObjectInfo& info, const ContentSource& content, uint64_t spare);
+  void give_tombstone(const std::string& run, const Roll& roll);
   void close_mirrors(std::string_view run);
   void take(const ObjectKey& key);
   std::string read(const ObjectKey& key);
@@ -90,7 +95,7 @@ class Transfer {
   void answer(const StoreMessage& request, Attendance& attendance);
   void send_inventory(const Inventory& inventory);
   void offer(const ObjectInfo& info, uint64_t spare, const std::function<void()>& send_content);
-  void accept(const ObjectInfo& offered, uint64_t spare);
+  void accept(const StoreMessage& offer);
   // Throws unless what `keep` was given is the object that it returns.
   ObjectInfo download(const ObjectKey& key, const std::function<void(std::string_view)>& keep);
   void send_object(const ObjectKey& key);

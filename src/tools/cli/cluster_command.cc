@@ -41,7 +41,8 @@ class ClusterCommand final : public Command {
     up_->add_flag("--carry-over", carries_over_)->group("");
     up_->add_option("--was-in", was_in_)->group("");
     up_->add_option("--accounted", accounted_)->group("");
-    up_->add_flag("--joining", is_joining_)->group("");
+    up_->add_flag("--joining", arrival_.is_joining)->group("");
+    up_->add_flag("--heir", arrival_.is_heir)->group("");
     up_->add_option("--ssh", shell_.ssh, "How to reach other machines")
         ->type_name("COMMAND")
         ->capture_default_str();
@@ -88,8 +89,7 @@ class ClusterCommand final : public Command {
       if (was_in.empty() && !is_other_clusters(by_hand, cluster)) refuse_first_start(host, by_hand);
     }
     refuse_twin(host, was_in);
-    if (is_joining_) forget_removals(host);
-    const bool is_started = start_host_here(cluster, host, carries_over_);
+    const bool is_started = start_host_here(cluster, host, carries_over_, arrival_);
     return is_started || !carries_over_ ? ExitStatus::kOk : static_cast<ExitStatus>(kFolderTakenStatus);
   }
 
@@ -113,7 +113,7 @@ class ClusterCommand final : public Command {
   CLI::App *init_, *up_, *down_;
   std::filesystem::path file_, folder_, was_in_;
   std::vector<std::string> machines_, accounted_;
-  bool is_joining_ = false;
+  Arrival arrival_;
   unsigned hosts_ = 0;
   std::string here_;
   bool carries_over_ = false;

@@ -27,6 +27,8 @@ class HostCommand final : public Command {
     // For the hosts that `skein run` starts. They end when their standard input does.
     app.add_option("--shared-store", options_.shared_store)->group("");
     app.add_flag("--by-cluster-up", options_.is_by_cluster_up)->group("");
+    app.add_flag("--joining", options_.arrival.is_joining)->group("");
+    app.add_flag("--heir", options_.arrival.is_heir)->group("");
   }
 
   ExitStatus run() override {

@@ -189,11 +189,14 @@ bool is_other_clusters(const fs::path& data, const Cluster& cluster) {
   return !within.empty() && *within.begin() != ".." && *within.begin() != own.filename();
 }
 
-void forget_removals(const HostSpec& host) {
+void forget_nameless_removals(const HostSpec& host) {
   const fs::path removed = host.data / "store" / kRemovedFolder;
   if (!fs::exists(removed) || living_owner(host.data)) return;
   const FileDescriptor claim = claim_data_folder(host.data);
-  for (const fs::directory_entry& tombstone : fs::directory_iterator(removed)) fs::remove(tombstone);
+  for (const fs::path& tombstone : fs::directory_iterator(removed)) {
+    std::error_code unreadable;
+    if (fs::file_size(tombstone, unreadable) == 0 || unreadable) fs::remove(tombstone);
+  }
   sync_path(removed);
 }
 

@@ -54,7 +54,8 @@ void HostCensus::ask_after(const std::vector<KnownHost>& hosts) {
     const std::vector<std::string> theirs = host_names(host.setup->hosts);
     const std::filesystem::path file = host.setup->file;
     std::error_code hidden;
-    const bool is_own = file == known_.file || std::filesystem::equivalent(file, cluster_.file, hidden);
+    const bool is_own =
+        known_.former_files.contains(file) || std::filesystem::equivalent(file, cluster_.file, hidden);
     host.has_moved_on =
         (file.filename() != cluster_.file.filename() || (host.setup->is_by_cluster_up && !is_own)) &&
         std::ranges::find_first_of(theirs, own) == theirs.end();
@@ -115,6 +116,11 @@ bool HostCensus::is_joining(size_t position) const {
     has_others |= known.state == State::kMet && (stays || hands_over);
   }
   // A file with a new name has no note.
+  if (known_.hosts.empty()) {
+    for (const KnownHost& known : hosts_of_vanished_files(cluster_)) {
+      if (known.state == State::kMet && is_it(known.spec)) return false;
+    }
+  }
   for (size_t other = 0; other < setups_.size(); ++other) {
     const std::optional<Setup>& theirs = setups_[other];
     has_others |= other != position && theirs && theirs->is_by_cluster_up && !has(theirs->hosts, host) &&

@@ -50,7 +50,7 @@ void note_hosts(const Cluster& cluster, const HostCensus& census) {
 
 // A silent host may yet turn up, and must then be stopped.
 void forget_former_hosts(const Cluster& cluster, const HostCensus& census, const Listing& listing) {
-  KnownHosts known{.saved_runs = saved_runs_in(listing)};
+  KnownHosts known{.saved_runs = saved_runs_in(listing), .former_files = census.known().former_files};
   for (const HostSpec& host : cluster.hosts) known.hosts.push_back({host, KnownHost::State::kMet});
   for (const FormerHost& host : census.former()) {
     if (host.reply.is_unseen() && host.state != KnownHost::State::kNamed)
@@ -86,12 +86,16 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
   return trouble;
 }
 
+struct Followed {
+  std::vector<std::string> trouble;
+  bool is_handed_over = false;
+};
+
 // No host is stopped for a restart while one that has left the file still has something to hand over.
-std::vector<std::string> follow_the_file(const HostDirectory& directory, const HostCensus& census,
-                                         const RemoteShell& shell) {
+Followed follow_the_file(const HostDirectory& directory, const HostCensus& census, const RemoteShell& shell) {
   std::vector<std::string> trouble = step_each_host(
       directory.size(), [&](size_t host) { stop_host_if_joining(directory, host, census, shell); });
-  if (!trouble.empty()) return trouble;
+  if (!trouble.empty()) return {trouble};
   trouble = step_each_host(directory.size(),
                            [&](size_t host) { start_host_if_off(directory, host, census, shell); });
   std::vector<FormerHost> leaving = census.leaving();
@@ -105,14 +109,14 @@ std::vector<std::string> follow_the_file(const HostDirectory& directory, const H
       trouble.push_back(fmt::format(
           "the hosts keep their former cluster file for now, since {} must first hand over and stop",
           fmt::join(host_names(directory_of(directory.cluster(), leaving).cluster().hosts), ", ")));
-      return trouble;
+      return {trouble};
     }
   }
   const auto restart = [&](size_t host) {
     if (census.setup(host) || trouble.empty()) restart_host_if_outdated(directory, host, census, shell);
   };
   std::ranges::move(step_each_host(directory.size(), restart), std::back_inserter(trouble));
-  return trouble;
+  return {trouble, true};
 }
 
 }  // namespace
@@ -139,11 +143,12 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
   for (const HostSpec& host : cluster.hosts) refuse_taken_port(host, census);
   note_hosts(cluster, census);
-  std::vector<std::string> trouble = follow_the_file(directory, census, shell);
+  Followed followed = follow_the_file(directory, census, shell);
+  std::vector<std::string>& trouble = followed.trouble;
   const auto add = [&](std::vector<std::string> lines) {
     std::ranges::move(lines, std::back_inserter(trouble));
   };
-  add(trouble_from_each(directory, AskRepair{}));
+  add(trouble_from_each(directory, AskRepair{followed.is_handed_over}));
 
   const std::vector<Reply> replies = directory.survey();
   try {

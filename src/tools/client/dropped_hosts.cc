@@ -76,8 +76,8 @@ bool is_one_machine(const std::vector<HostSpec>& hosts) {
 
 // Hosts that fail, as on a full disk, are done without if the others' copies count as saved.
 std::vector<std::string> take_over(const HostDirectory& staying, std::vector<HostSpec> givers,
-                                   bool with_removals) {
-  const AskTakeOver request{staying.cluster().hosts, givers, with_removals};
+                                   bool with_removals, const std::vector<HostSpec>& lapsed) {
+  const AskTakeOver request{staying.cluster().hosts, givers, with_removals, lapsed};
   const auto troubles = in_parallel(staying.size(), [&](size_t host) {
     const Cluster& all = staying.cluster();
     return trouble_from_each(HostDirectory(Cluster{all.file, all.credentials, {all.hosts[host]}}), request);
@@ -90,7 +90,7 @@ std::vector<std::string> take_over(const HostDirectory& staying, std::vector<Hos
   }
   if (trouble.empty() || able.hosts.size() < kWantedCopies) return trouble;
   if (is_one_machine(able.hosts) && !is_one_machine(staying.cluster().hosts)) return trouble;
-  return take_over(HostDirectory(std::move(able)), std::move(givers), with_removals);
+  return take_over(HostDirectory(std::move(able)), std::move(givers), with_removals, lapsed);
 }
 
 // A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
@@ -104,12 +104,17 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
     in_parallel(hosts->size(),
                 [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
   }
+  std::vector<HostSpec> lapsed;
+  for (const FormerHost& host : former) {
+    if (host.has_moved_on || host.state == KnownHost::State::kGivenUp) lapsed.push_back(host.spec);
+  }
   // What a host has removed since it moved on was removed from another cluster.
   const bool have_some_moved_on = std::erase_if(former, std::mem_fn(&FormerHost::has_moved_on)) > 0;
   std::vector<std::string> trouble;
   if (!former.empty())
-    trouble = take_over(staying, directory_of(staying.cluster(), former).cluster().hosts, true);
-  if (trouble.empty() && have_some_moved_on) trouble = take_over(staying, leaving.cluster().hosts, false);
+    trouble = take_over(staying, directory_of(staying.cluster(), former).cluster().hosts, true, lapsed);
+  if (trouble.empty() && have_some_moved_on)
+    trouble = take_over(staying, leaving.cluster().hosts, false, lapsed);
   if (trouble.empty()) trouble = output_left_behind(staying, leaving);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));
   return trouble;

@@ -48,18 +48,20 @@ fs::path beside_data(const HostSpec& host, const char* suffix) {
 
 fs::path log_of(const HostSpec& host) { return beside_data(host, ".log"); }
 
-bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up) {
+bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up, Arrival arrival) {
   // One that was stopped a moment ago may still be exiting.
   if (!poll_until(2s, [&] { return !living_owner(host.data); })) return false;
   const fs::path log = log_of(host);
   fs::create_directories(log.parent_path());
   mark_data_folder(cluster, host);
+  if (arrival.is_joining) forget_nameless_removals(host);
   const FileDescriptor nothing{::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"};
   const FileDescriptor output = open_host_log(log);
   const fs::path written = fmt::format("/proc/self/fd/{}", output.get());
   const size_t earlier = fs::file_size(written);
   std::vector<std::string> command{own_program(), "host", "--cluster", cluster.file, "--name", host.name};
   if (is_by_cluster_up) command.emplace_back("--by-cluster-up");
+  std::ranges::move(arrival.options(), std::back_inserter(command));
   const pid_t process =
       spawn(command, {.in = nothing.get(), .out = output.get(), .err = output.get(), .own_session = true});
   Nanos patience = 60s;

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include "base/polling.hh"
+#include "cluster/store/arrival.hh"
 #include "cluster/transport/cluster.hh"
 #include "cluster/transport/socket.hh"
 
@@ -12,7 +13,7 @@ namespace skein {
 // Starts it, unless it is running. Its process id and log go beside its data folder, in NAME.pid and
 // NAME.log. Returns once it listens. `is_by_cluster_up` says that `cluster up` would start it the same way
 // again. False if another process has the data folder.
-bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up);
+bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up, Arrival arrival);
 
 // Whether the process was started as that host, from that very cluster file. Another file may name the same
 // data folder.

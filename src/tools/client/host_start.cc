@@ -74,11 +74,10 @@ bool stop_if_outdated(const HostDirectory& directory, size_t position, const Set
 bool start_process(const Cluster& cluster, size_t position, const HostCensus& census,
                    const RemoteShell& shell) {
   const HostSpec& host = cluster.hosts[position];
-  const bool is_joining = census.is_joining(position);
-  if (!host.is_loopback()) return start_host_there(cluster, host, shell, census.accounted(), is_joining);
+  const Arrival arrival{census.is_joining(position), !census.leaving().empty()};
+  if (!host.is_loopback()) return start_host_there(cluster, host, shell, census.accounted(), arrival);
   refuse_twin(host, noted_whereabouts(cluster, host.name));
-  if (is_joining) forget_removals(host);
-  return start_host_here(cluster, host, true);
+  return start_host_here(cluster, host, true, arrival);
 }
 
 // One that has just been stopped may keep its data folder for a while. If that is taken, `free_folder` is

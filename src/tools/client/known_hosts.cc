@@ -46,7 +46,11 @@ KnownHosts read_known_hosts(const Cluster& cluster) try {
   const std::filesystem::path file = note.at("file").get<std::string>();
   std::error_code hidden;
   if (std::filesystem::exists(file, hidden) && !std::filesystem::equivalent(file, cluster.file)) return {};
-  KnownHosts known{.saved_runs = note.at("saved_runs"), .file = file};
+  KnownHosts known{.saved_runs = note.at("saved_runs"),
+                   .former_files = note.value("former_files", std::set<std::string>{})};
+  known.former_files.insert(file);
+  std::erase_if(known.former_files,
+                [&](const std::string& each) { return std::filesystem::exists(each, hidden); });
   std::ifstream later(later_runs_note(cluster));
   for (std::string run; later >> run;) known.saved_runs.insert(run);
   known.hosts = note.at("hosts").get<std::vector<KnownHost>>();
@@ -80,6 +84,15 @@ bool was_given_up(const Cluster& cluster, const HostSpec& host) {
   return was;
 }
 
+std::vector<KnownHost> hosts_of_vanished_files(const Cluster& cluster) {
+  std::vector<KnownHost> hosts;
+  for_each_note(cluster, [&](const std::filesystem::path& /*file*/, const nlohmann::json& note) {
+    if (std::filesystem::exists(note.at("file").get<std::string>())) return;
+    for (const nlohmann::json& known : note.at("hosts")) hosts.push_back(known.get<KnownHost>());
+  });
+  return hosts;
+}
+
 void take_back_given_up(const Cluster& cluster) {
   for_each_note(cluster, [&](const std::filesystem::path& file, nlohmann::json note) {
     const auto is_back = [&](const nlohmann::json& known) {
@@ -100,8 +113,10 @@ void write_known_hosts(const Cluster& cluster, const KnownHosts& known) try {
                      {"data", spec.data_in_file},
                      {"state", state}});
   }
-  const nlohmann::json note{
-      {"file", cluster.file.string()}, {"hosts", hosts}, {"saved_runs", known.saved_runs}};
+  const nlohmann::json note{{"file", cluster.file.string()},
+                            {"former_files", known.former_files},
+                            {"hosts", hosts},
+                            {"saved_runs", known.saved_runs}};
   replace_file(known_hosts_note(cluster), note.dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
   std::filesystem::remove(later_runs_note(cluster));
 } catch (const std::runtime_error& error) {

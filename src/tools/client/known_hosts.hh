@@ -25,7 +25,7 @@ struct KnownHost {
 struct KnownHosts {
   std::vector<KnownHost> hosts;
   std::set<std::string> saved_runs;  // As the last `up` or `down` saw them, and as clients have added since.
-  std::filesystem::path file;        // Where the cluster file was when the note was written.
+  std::set<std::string> former_files;  // Where the cluster file has been, and where none is now.
 
   // It is added if need be.
   KnownHost& at(const HostSpec& spec);
@@ -39,6 +39,8 @@ void write_known_hosts(const Cluster& cluster, const KnownHosts& known);
 void note_saved_run(const Cluster& cluster, const std::string& run);
 // Whether that host was silent when it left some file that has these keys, and so has not heard of it.
 bool was_given_up(const Cluster& cluster, const HostSpec& host);
+// The hosts of the files with these keys that have gone, and so may have been renamed.
+std::vector<KnownHost> hosts_of_vanished_files(const Cluster& cluster);
 // Once all its hosts go by this file, none of them is given up in any note.
 void take_back_given_up(const Cluster& cluster);
 std::filesystem::path known_hosts_note(const Cluster& cluster);

@@ -124,11 +124,11 @@ void send_cluster_file(const Cluster& cluster, const HostSpec& host, const Remot
 }
 
 bool start_host_there(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell,
-                      const std::vector<std::string>& accounted, bool is_joining) {
+                      const std::vector<std::string>& accounted, Arrival arrival) {
   const fs::path was_in = noted_whereabouts(cluster, host.name);
   std::string options = was_in.empty() ? "" : " --was-in " + shell_word(was_in);
   for (const std::string& name : accounted) options += " --accounted=" + name;
-  if (is_joining) options += " --joining";
+  for (const std::string& option : arrival.options()) options += ' ' + option;
   return send_and_run(
       cluster, host, shell,
       fmt::format("{} cluster up {}/{} --here {} --carry-over{}", shell.program, folder_there(cluster),

@@ -3,6 +3,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "cluster/store/arrival.hh"
 #include "cluster/transport/cluster.hh"
 
 namespace skein {
@@ -26,6 +27,6 @@ class StartRefused : public std::runtime_error {
 void send_cluster_file(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell);
 // The same, and then start_host_here there. `accounted` is for refuse_anothers_machine.
 bool start_host_there(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell,
-                      const std::vector<std::string>& accounted, bool is_joining);
+                      const std::vector<std::string>& accounted, Arrival arrival);
 
 }  // namespace skein

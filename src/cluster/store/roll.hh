@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+namespace skein {
+
+// The hosts that a run was removed from, each by its name and address. They stand for the cluster, which has
+// no identity that outlasts every edit and copy of its file. Empty if they are not known, as for a tombstone
+// of 0.5.0 or on a full disk.
+using Roll = std::set<std::string>;
+using RollsByRun = std::map<std::string, Roll>;
+
+inline std::string text_of(const Roll& roll) {
+  std::string text;
+  for (const std::string& host : roll) (text += host) += '\n';
+  return text;
+}
+
+inline Roll roll_in(std::string_view text) {
+  Roll roll;
+  for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos; text.remove_prefix(end + 1))
+    roll.emplace(text.substr(0, end));
+  return roll;
+}
+
+}  // namespace skein
