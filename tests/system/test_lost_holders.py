@@ -10,6 +10,7 @@ import pytest
 from promises.result import Result
 from support.mirrors import has_mirrored, whole_blocks
 from support.processes import kill
+from support.program import INCOMPLETE
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
@@ -204,6 +205,61 @@ def test_a_holder_vouches_alone_only_if_it_outlived_the_run(skein, local_cluster
     skein("cluster", "up", cluster.file, expect=None)
     fetch = skein("fetch", run.id, "--out", "after", *cluster.options, expect=None)
     assert ("\nsaved: " in fetch.stdout) == is_saved
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+@pytest.mark.parametrize("spare", ["up", "started during the run"])
+def test_hosts_that_died_first_write_no_other_result(skein, local_cluster, hosts, spare):
+    cluster = local_cluster(4)
+    if spare != "up":
+        kill(cluster.pid("h3"))
+        for name in "h1", "h2":
+            kill(cluster.pid(name))
+            skein("cluster", "up", cluster.file, "--here", name)
+    run = MirroredRun(skein, cluster, hosts)
+    wait_until(lambda: len(run.holders()) == 2, "two mirrors")
+    holders = run.holders()
+    (other,) = set(cluster.names[1:]) - set(holders)
+    skein("cluster", "up", cluster.file, "--here", other)
+
+    def is_noted():
+        return any(other in note.read_text() for name in holders for note in run.files(name, "mirrored/*"))
+
+    wait_until(is_noted, "a holder's note")
+    for name in holders:
+        os.kill(cluster.pid(name), signal.SIGSTOP)
+    for name in holders:
+        kill(cluster.pid(name))
+    skein("stop", *cluster.options, expect=None)
+    assert "\nsaved: " in run.client.wait().stdout
+    for name in "h0", other:
+        kill(cluster.pid(name))
+        shutil.rmtree(cluster.folder / name / "store")
+    skein("cluster", "up", cluster.file, expect=None)
+    skein("fetch", run.id, "--out", "after", *cluster.options, expect=INCOMPLETE)
+
+
+@pytest.mark.parametrize("hosts, lost", [(1, "h0"), (3, "h0"), (3, "h2")])
+def test_a_power_cut_before_the_mirrors_are_synced_and_one_lost_disk_leave_a_result(
+    skein, local_cluster, hosts, lost
+):
+    cluster = local_cluster(3)
+    run = MirroredRun(skein, cluster, hosts)
+    if hosts == 1:
+        wait_until(lambda: run.files("h1", "mirrored/*"), "a holder's note")
+    run.client.signal(signal.SIGKILL)
+    pids = list(map(cluster.pid, cluster.names))
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    for pid in pids:
+        kill(pid)
+    for name in cluster.names:
+        for unsynced in run.files(name, "open/*-on-*") + run.files(name, "runs/*/*-on-*"):
+            unsynced.unlink()
+    shutil.rmtree(cluster.folder / lost / "store")
+    cluster.up()
+    assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
+    assert Result(skein.folder / "after").summary["verdict"] == "incomplete"
 
 
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):

@@ -34,21 +34,39 @@ std::optional<Revision> as_it_was(const RunView& view, Revision revision) {
   return std::nullopt;
 }
 
+// A saved result is on the disk of one of the run's hosts, and on another at least. So it takes two disks to
+// have gone on and saved it for the client.
+bool may_have_been_saved(const RunView& view, size_t hosts) {
+  const HostSet unfinished = view.unfinished_hosts();
+  if (unfinished == 0 || view.find({kLeftToHosts}) != nullptr) return false;
+  // Only a disk that mirrored a run's only host can tell which others there were.
+  if (std::popcount(unfinished) >= 2 || (hosts == 1 && !view.has_outside_witness)) return true;
+  // The second may be outside the run, if no host of the run outlived the first.
+  const size_t lost_in_run = hosts - std::min(hosts, view.witnesses);
+  return (unfinished | view.cut_hosts()) == first_hosts(hosts) && lost_in_run > 0 &&
+         view.lost_disks > lost_in_run;
+}
+
+// Its host's mirrors may have synced nothing yet, and no more is to be had of it. Any host but the first
+// leaves a cut even if the run is refused.
+bool has_lost_one_disk(const RunView& view) {
+  const bool has_begun =
+      view.has_records() || contains(view.cut_hosts(), HostId{0}) || view.has_outside_witness;
+  return has_begun && view.lost_disks == 1 && std::popcount(view.unfinished_hosts()) == 1 &&
+         view.witnesses < view.start().value_or(RunStart{}).hosts;
+}
+
 }  // namespace
 
 void Archive::require_records(const RunView& view, const Revision& first) const {
   const nlohmann::json listed = nlohmann::json::parse(first.summary).value("hosts", nlohmann::json::array());
   const size_t hosts = std::max<size_t>(listed.size(), view.start().value_or(RunStart{}).hosts);
   HostSet missing = unaccounted_hosts(first, hosts) & ~(view.cut_hosts() & ~view.unfinished_hosts());
-  // For a run's only host, the disks that mirrored it vouch as a second host's would.
-  const size_t stand_ins = hosts == 1 && view.votes >= kEnoughVotes ? 1 : 0;
-  // A saved result is on two disks at least, so that many hosts may have gone on and saved it for the client.
-  if (view.find({kLeftToHosts}) == nullptr &&
-      std::cmp_greater_equal(std::popcount(view.unfinished_hosts()), std::min<size_t>(2, hosts + stand_ins)))
-    missing |= view.unfinished_hosts();
+  if (has_lost_one_disk(view)) missing &= ~view.unfinished_hosts();
+  if (may_have_been_saved(view, hosts)) missing |= view.unfinished_hosts();
   // Hosts conclude a run within seconds, so copies that lack its result were probably made too soon. A single
   // store may hold a deserted run for ever.
-  const bool are_copies = view.start() && view.witnesses == 0 && view.votes == 0 &&
+  const bool are_copies = view.start() && view.witnesses == 0 && !view.has_outside_witness &&
                           (is_replicated() || view.unfinished_hosts() != 0);
   bool lacks_files = std::ranges::any_of(view.lost, is_app_files_name);
   // If the rules above can do without a host's disk, they can do without the files on it.

@@ -28,10 +28,10 @@ std::optional<RunStart> start_named(std::string_view name) {
 
 std::string cut_name(HostId host) { return fmt::format("{}{}", kCutPrefix, index_of(host)); }
 
-Enrolment::Enrolment(Store& store, const std::string& run, HostId host)
+Enrolment::Enrolment(Store& store, const std::string& run, HostId host, const Roll& disks)
     : store_(store), part_{run, part_name(host)}, may_have_begun_(host != HostId{0}) {
   try {
-    cut_ = store.enrol({run, cut_name(host)});
+    cut_ = store.enrol({run, cut_name(host)}, disks);
   } catch (const std::system_error& error) {
     throw NotSaved(fmt::format("its start could not be saved, so the run was not started: {}", error.what()));
   }

@@ -26,8 +26,8 @@ std::string cut_name(HostId host);
 // Opens a host's cut before the run may start. It is a stream, which only a crash or a missing part seals.
 class Enrolment {
  public:
-  // Throws NotSaved.
-  Enrolment(Store& store, const std::string& run, HostId host);
+  // Throws NotSaved. Store::enrol explains `disks`.
+  Enrolment(Store& store, const std::string& run, HostId host, const Roll& disks = {});
   Enrolment(const Enrolment&) = delete;
   ~Enrolment();
 

@@ -85,7 +85,8 @@ std::map<std::string, RunView> views_of(const Catalog& catalog, const std::vecto
     view.unreachable = catalog.unreachable;
     view.attendees = catalog.attendees;
     view.witnesses = catalog.witnesses;
-    view.votes = catalog.votes;
+    view.has_outside_witness = catalog.has_outside_witness;
+    view.lost_disks = catalog.lost_disks.size();
   }
   return views;
 }

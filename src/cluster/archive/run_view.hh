@@ -19,7 +19,8 @@ struct RunView {
   std::vector<std::string> unreachable;  // Hosts that did not answer.
   std::set<std::string> attendees;       // As in Catalog.
   size_t witnesses = 0;
-  unsigned votes = 0;
+  bool has_outside_witness = false;
+  size_t lost_disks = 0;
   bool running = false;  // Some host is still in it.
   bool removed = false;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/cores.hh"
+#include "base/rest.hh"
 #include "cluster/archive/superseded_mirrors.hh"
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/protocol/tagged.hh"
@@ -17,6 +18,20 @@ constexpr std::string_view kMirrorEcho = "\xfd", kSignOfLife = "\xfe", kMirrorGo
 constexpr std::chrono::seconds kBetweenSignsOfLife{1};
 // A run's only host may stall for any time. Whoever needs the mirror sooner has it closed.
 constexpr std::chrono::hours kLongestStall{24};
+
+// A host that comes up during the run may be given its result too. Without the note, this disk is no witness.
+void keep_noting_disks(Archive& archive, const std::string& run, const std::stop_token& stop) try {
+  Roll noted = archive.store().notes_on(run).disks;
+  bool is_first = true;
+  do {
+    const size_t before = noted.size();
+    noted.merge(archive.replicator()->disks());
+    if (std::exchange(is_first, false) || noted.size() > before) archive.store().note_mirroring(run, noted);
+    rest_for(kBetweenSignsOfLife, stop);
+  } while (!stop.stop_requested());
+} catch (const std::exception& error) {
+  spdlog::debug("run {} is not noted: {}", run, error.what());
+}
 
 }  // namespace
 
@@ -148,12 +163,8 @@ void keep_mirror(Caller& caller, Archive& archive) {
     is_closed_here = true;
     connection->shut_down();
   });
-  // Aside, since the sender must not wait for a sync. Without the note, the disk only has no vote. Two hosts
-  // save nothing without each other.
-  const auto noting = std::async(std::launch::async, [&] {
-    replicator.hosts() == 2 ? archive.store().vouch_for(terms.run)
-                            : archive.store().note_mirroring(terms.run);
-  });
+  // Aside, since the sender must not wait for a sync.
+  std::jthread noting([&](const std::stop_token& stop) { keep_noting_disks(archive, terms.run, stop); });
   const auto dropping = std::async(std::launch::async,
                                    [&] { drop_superseded_mirrors(archive.store(), terms.run, terms.from); });
   bool has_said_goodbye = false;
@@ -169,6 +180,7 @@ void keep_mirror(Caller& caller, Archive& archive) {
   } catch (const std::exception& error) {
     spdlog::warn("run {}: the mirror of {} ends here: {}", terms.run, connection->peer(), error.what());
   }
+  noting.request_stop();
   const bool has_hung_up = !is_closed_here;
   connection->shut_down();
   const bool has_some = intake.mirrors().seal();

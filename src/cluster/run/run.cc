@@ -21,7 +21,7 @@ HostRun::~HostRun() { work_.part().stop_following_output(); }
 
 void HostRun::prepare() {
   RunRules rules = work_.prepare();
-  enrolment_.emplace(store_, id(), self());
+  enrolment_.emplace(store_, id(), self(), replicator_ != nullptr ? replicator_->disks() : Roll{});
   {
     const std::lock_guard lock(mutex_);
     hosts_ = life_.emplace(std::move(rules), work_, work_.peers()).hosts();

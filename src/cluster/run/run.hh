@@ -17,7 +17,10 @@ namespace skein {
 class HostRun {
  public:
   HostRun(const HostContext& host, RunPlan plan)
-      : store_(host.archive.store()), plan_(std::move(plan)), work_(host, plan_) {}
+      : store_(host.archive.store()),
+        replicator_(host.archive.replicator()),
+        plan_(std::move(plan)),
+        work_(host, plan_) {}
   ~HostRun();
 
   // Builds this host's shard, saves the scenario, and agrees on the start with the others.
@@ -60,6 +63,7 @@ class HostRun {
   bool is_held_up() const;
 
   Store& store_;
+  const Replicator* const replicator_;
   const RunPlan plan_;
   std::optional<Enrolment> enrolment_;  // Outlives `work_`, which seals the part.
   LocalWork work_;

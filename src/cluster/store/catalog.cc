@@ -19,11 +19,14 @@ Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories) {
     catalog.running.insert(inventory.running.begin(), inventory.running.end());
     catalog.reachable.push_back(host);
     catalog.witnesses += inventory.witness ? 1 : 0;
-    catalog.votes += inventory.votes;
+    catalog.has_outside_witness |= inventory.notes.has_mirrored || inventory.notes.vouches;
+    catalog.lost_disks.insert(inventory.notes.disks.begin(), inventory.notes.disks.end());
     catalog.has_unsealed |= inventory.has_unsealed;
     catalog.all_caught_up = catalog.all_caught_up && inventory.caught_up;
     catalog.any_caught_up = catalog.any_caught_up || inventory.caught_up;
   }
+  if (std::ranges::any_of(inventories, [](const auto& each) { return each.second.notes.vouches; }))
+    catalog.lost_disks.clear();
   const auto is_removed = [&](const ObjectKey& key) { return holdings.contains({key.run, kTombstone}); };
   for (const auto& [key, holding] : holdings) {
     if (key.name == kTombstone || !is_removed(key)) catalog.objects.push_back(holding);

@@ -33,7 +33,10 @@ struct Catalog {
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;
   size_t witnesses = 0;
-  unsigned votes = 0;          // Of the disks outside it. See Store::votes_on.
+  // Whether some disk that has mirrored it, or taken it over, is certainly the same.
+  bool has_outside_witness = false;
+  // Those that the witnesses have noted, and that are not in sight. None if some disk vouches.
+  Roll lost_disks;
   bool has_unsealed = false;   // Some host has a stream of it that is not yet an object.
   bool has_overruled = false;  // Some host has a tombstone that does not count. See removals.hh.
   bool all_caught_up = true, any_caught_up = false;

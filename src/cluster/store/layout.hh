@@ -15,7 +15,8 @@ inline constexpr const char* kDamagedFolder = "damaged";
 inline constexpr const char* kRemovedFolder = "removed";
 // Holds the tombstones that turned out to be another cluster's.
 inline constexpr const char* kWithdrawnFolder = "withdrawn";
-// Holds a file RUN, with its own identity in it, for each run that this disk's host has been in.
+// Holds a file RUN, with its own identity and a Roll of disks in it, for each run that this disk's host has
+// been in.
 inline constexpr const char* kAttendedFolder = "attended";
 inline constexpr const char* kMirroredFolder = "mirrored";
 inline constexpr const char* kVouchedFolder = "vouched";
@@ -25,6 +26,8 @@ inline constexpr const char* kSpareFolder = "spare";
 // Holds a folder RUN.N of applications' output for each host that has yet to make an object of it.
 inline constexpr const char* kUnsavedFolder = "unsaved";
 
+// An empty file. From the time that it is there, a tombstone in runs/ can only be another store's.
+inline constexpr const char* kLayoutMark = "layout-2";
 // A file: see Store::company.
 inline constexpr const char* kCompanyFile = "company";
 
@@ -40,6 +43,8 @@ bool is_nest(Disk& disk, const std::string& name);
 
 // Null if there is no such file. Throws Unreadable.
 std::unique_ptr<DiskFile> open_object_file(Disk& disk, const std::string& path);
+// A note or a tombstone. Of any other file, only the start.
+std::string read_small_file(const DiskFile& file);
 // What the file's header and seal say. Nothing if it is missing or they cannot be read.
 std::optional<ObjectInfo> sealed_info(Disk& disk, const std::string& path);
 

@@ -207,7 +207,7 @@ std::vector<std::string> Replicator::take_over(size_t staying, bool with_removal
       problems.push_back(fmt::format("the hosts' copies of {} differ", key.text()));
     }
   }
-  // A host that leaves may be the last to show that a run has no result yet. Its heirs vouch in its place.
+  // A host that leaves may be the last to show that a run has no result yet. Its heirs witness in its place.
   std::map<std::string, bool> is_settled;
   for (const Holding& holding : all.objects) {
     const ObjectKey& key = holding.info.key;
@@ -215,8 +215,8 @@ std::vector<std::string> Replicator::take_over(size_t staying, bool with_removal
   }
   for (const auto& [run, settled] : is_settled) {
     if (settled || !problems.empty()) continue;
-    if (const Catalog seen = catalog(run); seen.witnesses > 0 || seen.votes >= kEnoughVotes)
-      store_.vouch_for(run);
+    if (const Catalog seen = catalog(run); seen.witnesses > 0 || seen.has_outside_witness)
+      store_.note_mirroring(run, seen.lost_disks);
   }
   return problems;
 }

@@ -13,7 +13,8 @@ namespace skein {
 
 Replicator::Replicator(Store& store, Cluster cluster, Credentials credentials, Arrival arrival)
     : Replicator(store,
-                 std::make_unique<TlsNetwork>(std::move(cluster), std::move(credentials), store.folder()),
+                 std::make_unique<TlsNetwork>(std::move(cluster), std::move(credentials), store.folder(),
+                                              store.disk_identity()),
                  system_scheduler()) {
   attendance_.set_arrival(arrival);
 }
@@ -172,6 +173,7 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
   }
   for (const auto& [host, inventory] : inventories) {
     if (inventory.witness) catalog.attendees.insert(peers_.name_of(host));
+    catalog.lost_disks.erase(roll_entry(peers_.name_of(host), inventory.disk));
   }
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);

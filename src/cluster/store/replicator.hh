@@ -48,6 +48,7 @@ class Replicator {
   HostId self() const { return peers_.self(); }
   size_t hosts() const { return peers_.count() + 1; }
   StoreSites sites() const { return peers_.network().sites(); }
+  Roll disks() const { return peers_.network().disks(); }
   Attendance& attendance() { return attendance_; }
 
   // Give it each Service::kStore caller. Returns when the caller hangs up.

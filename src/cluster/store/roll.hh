@@ -7,11 +7,17 @@
 
 namespace skein {
 
-// The hosts that a run was removed from, each by its name and address. They stand for the cluster, which has
-// no identity that outlasts every edit and copy of its file. Empty if they are not known, as for a tombstone
-// of 0.5.0 or on a full disk.
+// Some hosts, each by its name and either its address or its disk.
+//
+// A tombstone's has the addresses of those that the run was removed from. They stand for the cluster, which
+// has no identity that outlasts every edit and copy of its file. It is empty if they are not known, as for a
+// tombstone of 0.5.0 or on a full disk.
 using Roll = std::set<std::string>;
 using RollsByRun = std::map<std::string, Roll>;
+
+inline std::string roll_entry(const std::string& name, const std::string& trait) {
+  return name + ' ' + trait;
+}
 
 inline std::string text_of(const Roll& roll) {
   std::string text;

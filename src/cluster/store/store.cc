@@ -83,6 +83,12 @@ std::unique_ptr<DiskFile> open_object_file(Disk& disk, const std::string& path) 
   }
 }
 
+std::string read_small_file(const DiskFile& file) {
+  std::string text(std::min<uint64_t>(file.size(), 64 << 10), '\0');
+  text.resize(file.read(text.data(), text.size(), 0));
+  return text;
+}
+
 std::optional<ObjectInfo> sealed_info(Disk& disk, const std::string& path) {
   try {
     const std::unique_ptr<DiskFile> file = open_object_file(disk, path);

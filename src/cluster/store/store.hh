@@ -54,8 +54,10 @@ struct StoreContents {
   std::map<ObjectKey, std::string> damaged;  // Those that are there but cannot be served, and why.
 };
 
-// To show that a run whose only host has lost its disk was not saved.
-inline constexpr unsigned kEnoughVotes = 2;
+struct RunNotes {
+  bool has_mirrored = false, vouches = false;
+  Roll disks;
+};
 
 // One host's write-once objects; README.md gives the format. Every call is thread-safe. It must outlive
 // its readers and writers.
@@ -85,17 +87,18 @@ class Store {
   std::unique_ptr<ObjectWriter> stream(const ObjectKey& key);
   // Notes that this disk is in the key's run, and opens a synced stream that holds only its file's identity.
   // If its writer is destroyed or dies, that is sealed whole. A copy is sealed as torn: the writer may have
-  // gone on.
-  std::unique_ptr<ObjectWriter> enrol(const ObjectKey& key);
+  // gone on. `disks` are the cluster's, any of which may be given the run's result.
+  std::unique_ptr<ObjectWriter> enrol(const ObjectKey& key, const Roll& disks);
   // False for a store that has been copied or restored since.
   bool was_enrolled(const std::string& run);
   // The same for a disk that mirrors a run from outside.
-  void note_mirroring(const std::string& run);
+  void note_mirroring(const std::string& run, const Roll& disks);
   // And for one that would have the run's result, if there were any.
   void vouch_for(const std::string& run);
-  // A disk that only mirrored the run has one vote, since its host may have died first. One that vouches has
-  // kEnoughVotes.
-  unsigned votes_on(const std::string& run);
+  // What this very disk has noted of the run in those ways.
+  RunNotes notes_on(const std::string& run);
+  // Not the same for a copy, or for a store that has been emptied. Empty if it cannot be told.
+  std::string disk_identity();
   // Empty unless the disk is all but full, or refuses a new file.
   std::string why_unwritable();
   // Putting the same bytes again does no harm.
@@ -179,8 +182,8 @@ class Store {
 
   // store_writing.cc
   std::unique_ptr<DiskFile> create_open(const ObjectKey& key);
-  void leave_note(const std::string& folder, const ObjectKey& key);
-  bool has_own_note(const std::string& folder, const std::string& run);
+  void leave_note(const std::string& folder, const ObjectKey& key, const Roll& disks);
+  std::optional<Roll> own_note(const std::string& folder, const std::string& run);
   void recover_file(const std::string& leftover);
   void publish_readable_start(const DiskFile& stream);
   void publish(const std::string& written, const ObjectInfo& info);

@@ -7,6 +7,7 @@
 
 #include "base/ids.hh"
 #include "base/time.hh"
+#include "cluster/store/roll.hh"
 #include "cluster/store/site.hh"
 
 // How a store reaches the others. Every failure is a WireError.
@@ -35,6 +36,8 @@ class StoreNetwork {
   virtual std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) = 0;
   // As each host last told. One that has not is taken to share a disk with those at its address.
   virtual StoreSites sites() const = 0;
+  // The identities of this host's disk, and of those of the hosts that have been answering.
+  virtual Roll disks() const { return {}; }
   // To be called first on a channel that `caller` has dialled.
   virtual void welcome(const std::string& /*caller*/, MessageChannel& /*channel*/) {}
 };

@@ -12,8 +12,6 @@
 namespace skein {
 namespace {
 
-// An empty file. From the time that it is there, a tombstone in runs/ can only be another store's.
-constexpr const char* kLayoutMark = "layout-2";
 constexpr std::string_view kOldTombstoneSuffix = "~removed";
 
 bool has_objects(Disk& disk, const std::string& run) {
@@ -119,11 +117,8 @@ void Store::remove(const std::string& run, const Roll& roll) {
 }
 
 Roll Store::read_roll(const std::string& path) try {
-  constexpr uint64_t kLongestRoll = 64 << 10;
   const std::unique_ptr<DiskFile> file = disk_->open(path);
-  std::string text(file ? std::min(file->size(), kLongestRoll) : 0, '\0');
-  if (file) text.resize(file->read(text.data(), text.size(), 0));
-  return roll_in(text);
+  return file ? roll_in(read_small_file(*file)) : Roll{};
 } catch (const std::system_error& error) {
   if (!is_unreadable(error)) throw;
   return {};

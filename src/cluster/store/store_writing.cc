@@ -152,9 +152,9 @@ std::unique_ptr<ObjectWriter> Store::stream(const ObjectKey& key) {
   return std::make_unique<Writer>(*this, key, true);
 }
 
-void Store::leave_note(const std::string& folder, const ObjectKey& key) {
+void Store::leave_note(const std::string& folder, const ObjectKey& key, const Roll& disks) {
   const std::unique_ptr<DiskFile> note = create_open(key);
-  note->append(identity_of(*note));
+  note->append(identity_of(*note) + text_of(disks));
   note->sync();
   disk_->make_folder(folder);
   disk_->rename(note->path(), path_in(folder, key.run));
@@ -162,23 +162,34 @@ void Store::leave_note(const std::string& folder, const ObjectKey& key) {
   disk_->sync_folder("");
 }
 
-std::unique_ptr<ObjectWriter> Store::enrol(const ObjectKey& key) {
-  leave_note(kAttendedFolder, key);
+std::unique_ptr<ObjectWriter> Store::enrol(const ObjectKey& key, const Roll& disks) {
+  leave_note(kAttendedFolder, key, disks);
   auto cut = std::make_unique<Writer>(*this, key, true);
   cut->append(identity_of(cut->file()));
   cut->sync();
   return cut;
 }
 
-bool Store::was_enrolled(const std::string& run) { return has_own_note(kAttendedFolder, run); }
+bool Store::was_enrolled(const std::string& run) { return own_note(kAttendedFolder, run).has_value(); }
 
-void Store::note_mirroring(const std::string& run) { leave_note(kMirroredFolder, {run, "note"}); }
+void Store::note_mirroring(const std::string& run, const Roll& disks) {
+  leave_note(kMirroredFolder, {run, "note"}, disks);
+}
 
-void Store::vouch_for(const std::string& run) { leave_note(kVouchedFolder, {run, "note"}); }
+void Store::vouch_for(const std::string& run) { leave_note(kVouchedFolder, {run, "note"}, {}); }
 
-unsigned Store::votes_on(const std::string& run) {
-  if (has_own_note(kVouchedFolder, run)) return kEnoughVotes;
-  return has_own_note(kMirroredFolder, run) ? 1 : 0;
+RunNotes Store::notes_on(const std::string& run) {
+  const std::optional<Roll> mirrored = own_note(kMirroredFolder, run);
+  return {.has_mirrored = mirrored.has_value(),
+          .vouches = own_note(kVouchedFolder, run).has_value(),
+          .disks = mirrored ? *mirrored : own_note(kAttendedFolder, run).value_or(Roll{})};
+}
+
+std::string Store::disk_identity() try {
+  const std::unique_ptr<DiskFile> mark = disk_->open(kLayoutMark);
+  return mark ? identity_of(*mark) : "";
+} catch (const std::system_error&) {
+  return {};
 }
 
 std::string Store::why_unwritable() try {
@@ -189,17 +200,15 @@ std::string Store::why_unwritable() try {
   return error.what();
 }
 
-bool Store::has_own_note(const std::string& folder, const std::string& run) {
+std::optional<Roll> Store::own_note(const std::string& folder, const std::string& run) {
   try {
     const auto note = is_run_name(run) ? disk_->open(path_in(folder, run)) : nullptr;
-    if (!note) return false;
-    const std::string identity = identity_of(*note);
-    std::string noted(identity.size(), ' ');
-    note->read(noted.data(), noted.size(), 0);
-    return noted == identity;
+    if (!note) return std::nullopt;
+    const std::string identity = identity_of(*note), text = read_small_file(*note);
+    return text.starts_with(identity) ? std::optional{roll_in(text.substr(identity.size()))} : std::nullopt;
   } catch (const std::system_error& error) {
     if (!is_unreadable(error)) throw;
-    return false;
+    return std::nullopt;
   }
 }
 

@@ -6,23 +6,29 @@
 
 namespace skein {
 
-TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder)
+TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder,
+                       const std::string& disk)
     : cluster_(std::move(cluster)), dialer_(std::move(credentials)) {
   for (const HostSpec& host : cluster_.hosts) {
     names_.push_back(host.name);
     addresses_.push_back(machine_of(host));
-    roll_entries_.push_back(host.name + ' ' + machine_of(host));
+    roll_entries_.push_back(roll_entry(host.name, machine_of(host)));
   }
   const size_t own = index_of(cluster_.find(dialer_.credentials().name()));
   const StoreSite& site = told_[own] = site_of_folder(store_folder, addresses_[own]);
-  own_site_ = FieldWriter().text(site.disk).text(site.machine).take();
+  own_site_ = FieldWriter().text(site.disk).text(site.machine).text(disk).take();
+  disks_[own] = disk;
 }
 
-std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) {
+std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) try {
   auto channel =
       std::make_unique<TlsChannel>(dialer_.dial(cluster_[host], {Service::kStore}, after(patience)));
   exchange_sites(index_of(host), *channel);
   return channel;
+} catch (const WireError&) {
+  const std::lock_guard lock(mutex_);
+  disks_.erase(index_of(host));
+  throw;
 }
 
 void TlsNetwork::welcome(const std::string& caller, MessageChannel& channel) {
@@ -37,6 +43,16 @@ void TlsNetwork::exchange_sites(size_t host, MessageChannel& channel) {
   if (host >= names_.size() || host == index_of(self())) return;  // It goes by another cluster file.
   const std::lock_guard lock(mutex_);
   told_[host] = {std::string(fields.text()), std::string(fields.text()), addresses_[host]};
+  disks_[host] = fields.text();
+}
+
+Roll TlsNetwork::disks() const {
+  const std::lock_guard lock(mutex_);
+  Roll roll;
+  for (const auto& [host, disk] : disks_) {
+    if (!disk.empty()) roll.insert(roll_entry(names_[host], disk));
+  }
+  return roll;
 }
 
 StoreSites TlsNetwork::sites() const {

@@ -25,13 +25,15 @@ class TlsChannel final : public MessageChannel {
 // with its site, and a host that starts calls every other, so all hear of a move or a reboot.
 class TlsNetwork final : public StoreNetwork {
  public:
-  TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder);
+  TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder,
+             const std::string& disk);
 
   const std::vector<std::string>& hosts() const override { return names_; }
   const std::vector<std::string>& roll_entries() const override { return roll_entries_; }
   HostId self() const override { return cluster_.find(dialer_.credentials().name()); }
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
   StoreSites sites() const override;
+  Roll disks() const override;
   void welcome(const std::string& caller, MessageChannel& channel) override;
 
  private:
@@ -40,9 +42,10 @@ class TlsNetwork final : public StoreNetwork {
   const Cluster cluster_;
   Dialer dialer_;
   std::vector<std::string> names_, addresses_, roll_entries_;
-  std::string own_site_;  // As it is sent.
-  mutable std::mutex mutex_;
-  std::map<size_t, StoreSite> told_;  // Guarded by mutex_.
+  std::string own_site_;      // As it is sent.
+  mutable std::mutex mutex_;  // Guards those below.
+  std::map<size_t, StoreSite> told_;
+  std::map<size_t, std::string> disks_;
 };
 
 }  // namespace skein

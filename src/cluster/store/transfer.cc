@@ -53,7 +53,8 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
   damaged = store.take_in_nested(run, will_read);
   StoreContents contents = store.contents(run, will_read);
   witness = attended || store.was_enrolled(std::string{run});
-  votes = store.votes_on(std::string{run});
+  notes = store.notes_on(std::string{run});
+  disk = store.disk_identity();
   has_unsealed = !run.empty() && store.has_unfinished(std::string{run});
   objects = std::move(contents.objects);
   for (const ObjectInfo& info : objects) {
@@ -129,8 +130,17 @@ Inventory Transfer::list(std::string_view run, Kind request) {
       case Kind::kAttended:
         inventory.attended = true;
         break;
-      case Kind::kVote:
-        ++inventory.votes;
+      case Kind::kMirrored:
+        inventory.notes.has_mirrored = true;
+        break;
+      case Kind::kVouches:
+        inventory.notes.vouches = true;
+        break;
+      case Kind::kNotedDisks:
+        inventory.notes.disks = roll_in(item.text);
+        break;
+      case Kind::kDisk:
+        inventory.disk = item.text;
         break;
       case Kind::kUnsealed:
         inventory.has_unsealed = true;
@@ -157,7 +167,11 @@ void Transfer::send_inventory(const Inventory& inventory) {
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
   if (inventory.attended) send({.kind = Kind::kAttended});
-  for (unsigned vote = 0; vote < inventory.votes; ++vote) send({.kind = Kind::kVote});
+  if (inventory.notes.has_mirrored) send({.kind = Kind::kMirrored});
+  if (inventory.notes.vouches) send({.kind = Kind::kVouches});
+  if (!inventory.notes.disks.empty())
+    send({.kind = Kind::kNotedDisks, .text = text_of(inventory.notes.disks)});
+  send({.kind = Kind::kDisk, .text = inventory.disk});
   if (inventory.has_unsealed) send({.kind = Kind::kUnsealed});
   if (inventory.witness) send({.kind = Kind::kWitness});
 }

@@ -30,9 +30,13 @@ struct StoreMessage {
     kYieldToAttendee,  // As kYield, from a host that has attended the run.
     kBusy,          // Before an Inventory's items: the host will first read a file of a backup, of that size.
     kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
-    kVote,
+    kMirrored,
+    kVouches,
     kUnsealed,
-    kJoining,  // `text` is a Roll, as it is in the next, and in a kInfo or kOffer of a tombstone.
+    kJoining,  // `text` is a Roll, as it is in the next and in kWithdrawn, and in a kInfo or kOffer of a
+               // tombstone.
+    kNotedDisks,
+    kDisk,
     kWithdrawn,
   };
 
@@ -56,7 +60,8 @@ struct Inventory {
   bool caught_up = false;            // See Attendance.
   bool attended = false;             // The one run that was asked about.
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
-  unsigned votes = 0;                // See Store::votes_on.
+  RunNotes notes;                    // On that run.
+  std::string disk;                  // See Store::disk_identity.
   bool has_unsealed = false;         // Some stream of that run, as on a disk that has turned read-only.
   Roll company;                      // Only of a host that is joining. See Store::company.
   RollsByRun rolls, withdrawn;       // Of its tombstones, and of those that it has withdrawn.
