@@ -6,6 +6,6 @@
 
 **Cause.** A tombstone names no cluster. Only `up` knows which host is the one that joins.
 
-**Fix.** None yet. Three versions of the fix in `up` each left a way open. A whole fix needs an identity for a cluster that survives edits, copies and renames of its file, and a store layout whose tombstones carry it.
+**Fix.** Three versions of the fix in `up` each left a way open. The wrong guess was that a cluster needs an identity which survives edits, copies and renames of its file. A tombstone now [names the hosts that it was meant for](../whose-removal.md), and counts only while no other has the run.
 
-**Test.** `test_a_host_that_returns_by_hand_removes_no_result`, which is expected to fail.
+**Test.** `test_a_host_that_returns_by_hand_removes_no_result`, and the two after it, in `tests/system/test_returning_hosts.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** If a run's only host falls silent for good and a holder's disk is lost too, the run can stay `not saved`. The last holder cannot tell that from having been cut off. `fetch --revision latest` reads it.
 
-**The limit.** With four hosts or more, [two such holders](two-stale-holders-write-another-result.md) still can.
+**The limit.** With four hosts or more, two such holders still could. [Notes of disks](two-stale-holders-write-another-result.md) have since replaced the counting of holders.
 
 **Test.** `test_a_holder_vouches_alone_only_if_it_outlived_the_run` in `tests/system/test_lost_holders.py`.

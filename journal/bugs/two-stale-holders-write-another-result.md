@@ -6,6 +6,12 @@
 
 **Cause.** The holders' disks are just as a power cut would have left them, after which the run is owed a result.
 
-**Fix.** None yet, and none was tried. Every other host would have to show that it still has the disk that it had during the run.
+**Fix.** Holders' votes no longer add up. Each holder, and each host of a run, notes the identity of every answering host's disk. A holder adds those that come up later. If no host of the run outlived the one whose disk is lost, a result is written only if every noted disk outside the run is in sight. A run on two hosts of four had the same bug.
 
-**Test.** `tests/open_bugs/test_two_stale_holders.py`.
+Comparing a disk's age with the run's start needs no note, but trusts two machines' clocks. Noting hosts that are down would let one long-dead machine withhold the results of later runs.
+
+**Cost.** After a power cut, a run that has lost one host's disk stays `not saved` if any other disk of the cluster is lost too. That cannot be told from the case above. `fetch --revision latest` reads it.
+
+**Limit.** A host that comes up only after every holder has died is in no note.
+
+**Test.** `test_hosts_that_died_first_write_no_other_result` in `tests/system/test_lost_holders.py`.
