@@ -8,6 +8,7 @@
 #include "cluster/host/result_requests.hh"
 #include "cluster/protocol/received_plan.hh"
 #include "cluster/store/layout.hh"
+#include "cluster/store/tls_network.hh"
 #include "model/scenario/devices.hh"
 
 namespace skein {
@@ -224,6 +225,13 @@ void Host::answer(ControlChannel& client, const AskTakeOver& request) {
   const Arrival arrival = replicator_ ? replicator_->attendance().arrival() : Arrival{};
   client.send(Done{Replicator(store_, std::move(both), credentials_, arrival)
                        .take_over(request.staying.size(), request.with_removals, std::move(lapsed))});
+}
+
+void Host::answer(ControlChannel& client, const HandedOver& request) {
+  Roll heirs;
+  for (const HostSpec& host : request.heirs) heirs.insert(roll_entry(host));
+  store_.note_kin(Kin::kHeirs, heirs);
+  client.send(Done{});
 }
 
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {

@@ -163,6 +163,10 @@ struct AskTakeOver {
   bool with_removals = true;     // Not if they may be those of another cluster.
   std::vector<HostSpec> lapsed;  // Those of `leaving` that have been out of the cluster for a while.
 };
+// For a host that is about to be stopped for that reason. Answer: Done.
+struct HandedOver {
+  std::vector<HostSpec> heirs;
+};
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {
   static constexpr Nanos kRenewedAfter = std::chrono::seconds{1}, kLapsesAfter = std::chrono::seconds{10};
@@ -322,7 +326,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver>;
+                 AskTakeOver, HandedOver>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

@@ -12,6 +12,8 @@ struct Arrival {
   // Hosts that are not in its file have yet to hand over, and may have a result of any run.
   bool is_heir = false;
 
+  bool operator==(const Arrival&) const = default;
+
   // For `skein host`, and for `cluster up --here`.
   std::vector<std::string> options() const {
     std::vector<std::string> words;

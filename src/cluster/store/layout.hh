@@ -28,8 +28,6 @@ inline constexpr const char* kUnsavedFolder = "unsaved";
 
 // An empty file. From the time that it is there, a tombstone in runs/ can only be another store's.
 inline constexpr const char* kLayoutMark = "layout-2";
-// A file: see Store::company.
-inline constexpr const char* kCompanyFile = "company";
 
 inline std::string path_in(std::string folder, const std::string& name) { return (folder += '/') += name; }
 

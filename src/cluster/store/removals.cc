@@ -7,7 +7,7 @@ namespace {
 
 // It is being put back into the cluster that made the removal, and has served no other meanwhile.
 bool returns_to(const Roll& roll, const Inventory& held) {
-  return std::ranges::find_first_of(held.company, roll) != held.company.end();
+  return std::ranges::find_first_of(held.kin, roll) != held.kin.end();
 }
 
 bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& held, const std::string& run) {

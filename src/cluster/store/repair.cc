@@ -60,14 +60,16 @@ void Replicator::end_arrival() {
     repair(false);
   }
   attendance_.set_arrival({.is_joining = is_joining && !attendance_.is_caught_up()});
+  store_.note_kin(Kin::kHeirs, {});
 }
 
 void Replicator::keep_company(bool is_settled) {
   Roll company = everyone();
   if (!is_settled)
-    std::erase_if(company,
-                  [before = store_.company()](const std::string& host) { return !before.contains(host); });
-  store_.note_company(company);
+    std::erase_if(company, [before = store_.kin(Kin::kCompany)](const std::string& host) {
+      return !before.contains(host);
+    });
+  store_.note_kin(Kin::kCompany, company);
 }
 
 RepairReport Replicator::try_repair() {
@@ -90,7 +92,10 @@ RepairReport Replicator::try_repair() {
   // Whatever is saved is on two hosts at least, and this one may have lost its copy.
   report.complete = peers_.count() == 0 || all.unreachable.size() < std::min<size_t>(2, peers_.count());
   const StoreSites known = sites();
-  if (!first_survey_) first_survey_ = scheduler_.now();
+  if (!first_survey_) {
+    first_survey_ = scheduler_.now();
+    if (attendance_.arrival() == Arrival{}) store_.note_kin(Kin::kHeirs, {});
+  }
   awaits_peers_ =
       awaits_peers_ && !all.has_every_host() && scheduler_.now() < *first_survey_ + kPeersStartWithin;
   bool is_behind = false;

@@ -54,6 +54,12 @@ struct StoreContents {
   std::map<ObjectKey, std::string> damaged;  // Those that are there but cannot be served, and why.
 };
 
+// Hosts whose later removals a host has missed, if `cluster up` puts it back among them.
+enum class Kin : uint8_t {
+  kCompany,  // They were in its cluster file when it last caught up, and have been ever since.
+  kHeirs,    // It has handed over to them, and has served no cluster since.
+};
+
 struct RunNotes {
   bool has_mirrored = false, vouches = false;
   Roll disks;
@@ -155,10 +161,9 @@ class Store {
   void withdraw_removal(const std::string& run, const Roll& seen);
   // With no run: of all runs.
   RollsByRun withdrawn_removals(std::string_view run);
-  // The hosts that were in this one's cluster file when it last caught up, and have been ever since.
-  Roll company();
+  Roll kin(Kin which);
   // If the disk refuses, it has none.
-  void note_company(const Roll& company);
+  void note_kin(Kin which, const Roll& hosts);
   // Deletes this store's copy of a mirror, unless it has a revision of the run, which may count on that.
   void drop_mirror(const ObjectKey& key);
 

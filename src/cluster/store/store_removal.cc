@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::string_view kOldTombstoneSuffix = "~removed";
 
+const char* file_of(Kin kin) { return kin == Kin::kCompany ? "company" : "heirs"; }
+
 bool has_objects(Disk& disk, const std::string& run) {
   return std::ranges::any_of(disk.names_in(path_in(kRunsFolder, run)), [&](const std::string& name) {
     return may_be_object({run, name});
@@ -144,16 +146,16 @@ void Store::add_to_roll(const std::string& run, Roll roll) try {
   spdlog::debug("the tombstone of run {} does not yet name its hosts: {}", run, error.what());
 }
 
-Roll Store::company() { return read_roll(kCompanyFile); }
+Roll Store::kin(Kin which) { return read_roll(file_of(which)); }
 
-void Store::note_company(const Roll& company) try {
-  if (company == this->company()) return;
+void Store::note_kin(Kin which, const Roll& hosts) try {
+  if (hosts == kin(which)) return;
   const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
-  disk_->remove(kCompanyFile);
+  disk_->remove(file_of(which));
   disk_->sync_folder("");
-  write_roll(kCompanyFile, company);
+  if (!hosts.empty()) write_roll(file_of(which), hosts);
 } catch (const std::system_error& error) {
-  spdlog::debug("the store's company is not noted: {}", error.what());
+  spdlog::debug("{} is not written: {}", disk_->describe(file_of(which)), error.what());
 }
 
 void Store::widen_removal(const std::string& run, const Roll& roll) {

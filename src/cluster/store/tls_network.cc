@@ -12,7 +12,7 @@ TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::file
   for (const HostSpec& host : cluster_.hosts) {
     names_.push_back(host.name);
     addresses_.push_back(machine_of(host));
-    roll_entries_.push_back(roll_entry(host.name, machine_of(host)));
+    roll_entries_.push_back(roll_entry(host));
   }
   const size_t own = index_of(cluster_.find(dialer_.credentials().name()));
   const StoreSite& site = told_[own] = site_of_folder(store_folder, addresses_[own]);

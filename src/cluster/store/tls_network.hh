@@ -21,6 +21,8 @@ class TlsChannel final : public MessageChannel {
   std::shared_ptr<Connection> connection_;
 };
 
+inline std::string roll_entry(const HostSpec& host) { return roll_entry(host.name, machine_of(host)); }
+
 // The stores of a real cluster. credentials.name() says which host this is. Each end of a connection begins
 // with its site, and a host that starts calls every other, so all hear of a move or a reboot.
 class TlsNetwork final : public StoreNetwork {

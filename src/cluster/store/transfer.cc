@@ -68,7 +68,9 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
 Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run, Kind request,
                          const Store::WillRead& will_read) {
   Inventory inventory{.caught_up = attendance.is_caught_up(), .attended = attendance.has_attended(run)};
-  if (attendance.arrival().is_joining) inventory.company = store.company();
+  const Arrival arrival = attendance.arrival();
+  if (arrival != Arrival{}) inventory.kin = store.kin(Kin::kHeirs);
+  if (arrival.is_joining) inventory.kin.merge(store.kin(Kin::kCompany));
   const auto note_running = [&] {
     for (std::string& open : attendance.open_runs()) {
       if (run.empty() || open == run) inventory.running.push_back(std::move(open));
@@ -112,8 +114,8 @@ Inventory Transfer::list(std::string_view run, Kind request) {
       case Kind::kWithdrawn:
         inventory.withdrawn[item.info.key.run] = roll_in(item.text);
         break;
-      case Kind::kJoining:
-        inventory.company = roll_in(item.text);
+      case Kind::kKin:
+        inventory.kin = roll_in(item.text);
         break;
       case Kind::kDamaged:
         inventory.damaged.push_back(std::move(item.info.key));
@@ -162,7 +164,7 @@ void Transfer::send_inventory(const Inventory& inventory) {
   }
   for (const auto& [run, roll] : inventory.withdrawn)
     send({.kind = Kind::kWithdrawn, .info = {{run, kTombstone}}, .text = text_of(roll)});
-  if (!inventory.company.empty()) send({.kind = Kind::kJoining, .text = text_of(inventory.company)});
+  if (!inventory.kin.empty()) send({.kind = Kind::kKin, .text = text_of(inventory.kin)});
   for (const ObjectKey& key : inventory.damaged) send({.kind = Kind::kDamaged, .info = {key}});
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});

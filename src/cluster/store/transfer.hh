@@ -33,8 +33,8 @@ struct StoreMessage {
     kMirrored,
     kVouches,
     kUnsealed,
-    kJoining,  // `text` is a Roll, as it is in the next and in kWithdrawn, and in a kInfo or kOffer of a
-               // tombstone.
+    kKin,  // `text` is a Roll, as it is in the next and in kWithdrawn, and in a kInfo or kOffer of a
+           // tombstone.
     kNotedDisks,
     kDisk,
     kWithdrawn,
@@ -63,7 +63,7 @@ struct Inventory {
   RunNotes notes;                    // On that run.
   std::string disk;                  // See Store::disk_identity.
   bool has_unsealed = false;         // Some stream of that run, as on a disk that has turned read-only.
-  Roll company;                      // Only of a host that is joining. See Store::company.
+  Roll kin;                          // Only of a host that `cluster up` is putting back.
   RollsByRun rolls, withdrawn;       // Of its tombstones, and of those that it has withdrawn.
 
   // With no run: of all runs.

@@ -137,6 +137,9 @@ std::vector<std::string> retire_hosts(const HostDirectory& directory,
   if (!trouble.empty()) return trouble;
   trouble = in_parallel(dropped.size(), [&](size_t host) -> std::string {
     if (leaving[host].has_moved_on) return {};
+    // Without the note, its leftovers may only have to be removed again.
+    trouble_from_each(directory_of(directory.cluster(), {leaving[host]}),
+                      HandedOver{directory.cluster().hosts});
     std::string failure = end_host(dropped, host);
     const HostSpec& spec = leaving[host].spec;
     if (failure.empty())
