@@ -54,6 +54,16 @@ def test_like_entries_of_users_are_told_apart(skein, browser):
     assert "from its start to its stop" in browser.text("#users .note")
 
 
+def test_a_count_of_stalls_does_not_run_into_their_time(skein, browser):
+    video = {"from": "gateway", "to": "u", "model": "video", "rates": ["100 kbit/s"], "flows": 1}
+    terminals = [{"name": "u", "count": 1, "lat": 47, "lon": 7}]
+    events = [{"at": "5 s", "group": "u", "down": True}]
+    settings = world(terminals=terminals, traffic=[video], events=events, duration="40 s")
+    open_report(browser, skein.run(settings, "--offline"))
+    (row,) = cells(browser, "#user-table tbody tr")
+    assert any(cell.startswith("1 (") and cell.endswith("s)") for cell in row), row
+
+
 def test_the_distribution_reaches_the_top_when_most_packets_are_the_slowest(skein, browser):
     settings = world({"up_rate": "1 Mbit/s", "queue": "200 ms"}, duration="10 s")
     open_report(browser, send(skein, settings, stream("a", "v", 5 * MS, 10_000 * MS)))

@@ -101,7 +101,7 @@ export function userTable(entries) {
     ['object p50', 'object_p50_ns', span],
     ['object p95', 'object_p95_ns', span],
     ['video rate', 'video_bps', (bps) => scaled(bps, 'bit/s')],
-    ['stalls', 'stalls', (count, {stalled_ns}) => count > 0 ? `${scaled(count)}, ${span(stalled_ns)}` : '0'],
+    ['stalls', 'stalls', (count, {stalled_ns}) => count > 0 ? `${scaled(count)} (${span(stalled_ns)})` : '0'],
   ];
   const columns = all.filter(([, key]) => entries.some((entry) => key in entry));
   const rows = entries.map((entry) => {
