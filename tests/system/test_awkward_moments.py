@@ -1,11 +1,13 @@
 """Faults outside the steady middle of a run, and at the edge of the time allowed."""
 
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.program import DEGRADED, FINISHED, INCOMPLETE, LATE
+from support.scenario import scenario
 from support.trial import Trial, assert_fresh_run_works
 
 pytestmark = pytest.mark.faults
@@ -70,6 +72,36 @@ def test_a_cut_of_under_two_seconds_loses_no_host(machines, both_ways):
     result = trial.finish(LATE)
     trial.check(result)
     assert result.summary["real"]["delivered"] == result.summary["real"]["offered"]
+
+
+def start_an_empty_run(cluster):
+    cluster.start()
+    options = ("--hosts", len(cluster.names), "--sync", "exact")
+    run = cluster.skein.start_run(scenario(duration="8 s"), *cluster.options, *options)
+    cluster.skein.wait_for_run_time(run, 0.5, *cluster.options)
+    return run
+
+
+@pytest.mark.slow
+def test_a_short_cut_loses_no_host_though_no_handshake_ends_in_time(machines):
+    cluster = machines(2)
+    run = start_an_empty_run(cluster)
+    cluster.network.cut_for(["h0"], ["h1"], 1)
+    cluster.network.drop_over(["h0", "h1"], ["h0", "h1"], 200)
+    time.sleep(3)
+    cluster.network.heal()
+    assert not run.result().lost_hosts
+
+
+@pytest.mark.slow
+@pytest.mark.alone
+def test_a_cut_of_nearly_the_timeout_loses_none_of_twelve_hosts_on_two_cores(machines):
+    cluster = machines(12)
+    for name in cluster.names:
+        cluster.give_cores(name, sorted(os.sched_getaffinity(0))[:2])
+    run = start_an_empty_run(cluster)
+    cluster.network.cut_for(["h0"], cluster.names[1:], 1.95)
+    assert not run.result().lost_hosts
 
 
 def test_cuts_that_hit_each_retransmission_lose_no_host_and_stop_no_run(machines):

@@ -96,7 +96,7 @@ def test_a_run_ends_though_the_connection_for_records_passes_nothing(machines):
     lab = machines(2)
     trial = Trial(lab, 5, "--sync", "exact").wait_for_traffic()
     lab.network.bar_calls(["h1"], ["h0"], 600)  # Or a new connection would take its place.
-    lab.network.bar_ports(lab.streams("h1", "h0")[3:])
+    lab.network.bar_ports(lab.streams("h1", "h0")[3:4])
     wait_until(lambda: trial.run.status is not None, "the run's end", timeout=30)
 
 

@@ -36,6 +36,8 @@ class Membership {
   void hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now);
   // Whichever end made it.
   void hear_probe(PeerCall call, Nanos answered);
+  // For a round trip that began at `time`, and says nothing of the streams or of new connections.
+  void note_life(HostId peer, Nanos time, Nanos now);
   void hear_renewal(PeerCall call, Nanos now) { link_to(call.peer).hear_renewal(call.way, now); }
   void hear_goodbye(HostId peer);
   // For peers that were cut for another reason.
@@ -74,7 +76,6 @@ class Membership {
 
   // It runs from the tick before a stall, and still ends before any peer's patience.
   Nanos lease_length() const { return timeout_.length + kLongestHeartbeatPeriod; }
-  void note_life(HostId peer, Nanos time, Nanos now);
   bool has_stalled(Nanos now) const;  // Since the last tick.
   void note_gap(Nanos now);
   void settle_doubt(HostSet silent);

@@ -49,8 +49,9 @@ Nanos HeartbeatHandler::interval() const {
 bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion) {
   if (occasion == Occasion::kSpare || roster_.was_paused()) return false;
   Peer& peer = peers_[index_of(to)];
+  if (occasion == Occasion::kTick && own_time() < peer.next_beat) return false;
+  serve_spare_line(to);
   const Nanos now = own_time();
-  if (occasion == Occasion::kTick && now < peer.next_beat) return false;
   const Nanos phase = interval() * index_of(to);
   peer.next_beat = ((now - phase) / period() + 1) * period() + phase;
   note_slew();
@@ -59,6 +60,12 @@ bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion
   beat.has_stuck_stream = peer.has_stuck_stream;
   connection.queue(encode(beat));
   return false;
+}
+
+// Also while all is well, or an old question would be answered into the next cut.
+void HeartbeatHandler::serve_spare_line(HostId peer) {
+  if (const std::optional<Nanos> began = spare_lines_.serve(peer, own_time()))
+    membership_.note_life(peer, *began, own_time());
 }
 
 void HeartbeatHandler::handle(HostId from, std::string_view message) {

@@ -5,6 +5,7 @@
 #include "cluster/clock/shared_clock.hh"
 #include "cluster/membership/membership.hh"
 #include "cluster/membership/prober.hh"
+#include "cluster/mesh/spare_lines.hh"
 #include "cluster/mesh/stream_thread.hh"
 
 namespace skein {
@@ -24,6 +25,7 @@ class HeartbeatHandler final : public MessageHandler {
   HostSet heard() const { return heard_; }
   HostSet suspected() const { return suspected_; }
   HostSet beating() const { return beating_; }
+  SpareLines& spare_lines() { return spare_lines_; }
   // Any thread. A probe between the two hosts has just been answered, whichever of them made it.
   void hear_probe(PeerCall call) { note({call, own_time(), /*is_renewal=*/false}); }
   // Any thread. The streams to that peer have just moved to new sockets.
@@ -49,6 +51,7 @@ class HeartbeatHandler final : public MessageHandler {
   };
 
   void note(Answer answer);
+  void serve_spare_line(HostId peer);
   void pass_on_news();
   void watch_streams(Nanos now);
   void note_stuck_stream(HostId peer, Nanos now);
@@ -66,6 +69,7 @@ class HeartbeatHandler final : public MessageHandler {
   SlewMeter slew_meter_;
   ClockSync sync_;
   std::vector<Peer> peers_;
+  SpareLines spare_lines_{peers_.size()};
   BriefMutex mutex_;  // Guards `answers_`.
   std::vector<Answer> answers_;
   HostSet lossless_;  // Peers on loopback to which no heartbeat is known to have been lost.

@@ -29,6 +29,9 @@ constexpr Nanos kHandshakeWithin = 250ms;
 // A relay is in touch with both ends, so one that is slow is busy. Calls that were given up and made again
 // would then take all its time, and none would be answered.
 constexpr Nanos kRelayedWithin = 2s;
+// In a greeting, in place of a stream. The run goes on without one that is slow to come.
+constexpr uint8_t kSpareLine = kStreamCount;
+constexpr Nanos kSpareLineWithin = 1s;
 
 // Until `done` or the deadline; returns `done`'s last answer.
 template <typename Done>
@@ -75,6 +78,11 @@ class Mesh::State {
     roster.attach(peer, stream, std::move(connection));
   }
 
+  void attach_spare_line(HostId peer, std::shared_ptr<Connection> connection) {
+    last_attached = after(0s);
+    heartbeats.spare_lines().attach(peer, std::move(connection));
+  }
+
   // Each host dials those before it in the list, and may have to probe the rest.
   void attach_all() {
     std::vector<std::future<void>> attached;
@@ -112,6 +120,15 @@ class Mesh::State {
         std::this_thread::sleep_for(kRedialAfter);
       }
     }
+    if (!spec_of(peer).is_loopback()) dial_spare_line(peer);
+  }
+
+  void dial_spare_line(HostId peer) try {
+    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = kSpareLine};
+    const HandshakeTurns::Turn turn{turns, spec_of(peer)};
+    attach_spare_line(peer, dial(credentials, spec_of(peer), greeting, after(kSpareLineWithin)));
+  } catch (const WireError& error) {
+    spdlog::debug("run {}: no spare line: {}", settings.run, error.what());
   }
 
   std::shared_ptr<Connection> make(PeerCall call, MeshCall purpose, Deadline deadline, Stream stream = {},
@@ -141,6 +158,7 @@ class Mesh::State {
   // time for only one handshake a link, so the end that moves the streams goes first, and the rest give way.
   void probe_directly(PeerCall call, Deadline deadline) {
     make(call, MeshCall::kProbe, deadline, {}, [&] {
+      heartbeats.spare_lines().ask(call.peer, own_time());
       if (call.peer > settings.self) std::this_thread::sleep_for(kHandshakeWithin / 2);
       std::atomic<Deadline>& latest = probed_at[index_of(call.peer)];
       if (Deadline last = latest;
@@ -297,6 +315,7 @@ void Mesh::adopt(Caller& caller) {
   for (const HostId peer : state_->peers) {
     if (state_->name_of(peer) != caller.name() || greeting.run != state_->settings.run) continue;
     if (greeting.call == MeshCall::kProbe) return state_->answer_probe(peer, caller);
+    if (greeting.stream == kSpareLine) return state_->attach_spare_line(peer, caller.accept());
     const Stream stream{greeting.stream};
     if (greeting.call == MeshCall::kRenewal && greeting.stream < kStreamCount)
       return state_->answer_renewal(peer, stream, caller);
