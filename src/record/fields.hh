@@ -112,7 +112,9 @@ inline auto fields(PartStart& r) { return std::tie(r.format, r.host); }
 inline auto fields(Capture& r) { return std::tie(r.endpoint, r.time, r.packet); }
 inline auto fields(FilePiece& r) { return std::tie(r.path, r.offset, r.bytes); }
 inline auto fields(FilePatch& r) { return std::tie(r.path, r.offset, r.bytes); }
-inline auto fields(FilesLook& r) { return std::tie(r.number, r.time, r.untold, r.is_remade); }
+inline auto fields(FilesLook& r) {
+  return std::tie(r.number, r.time, r.untold, r.is_remade, r.follows_renames);
+}
 inline auto fields(FileState& r) { return std::tie(r.path, r.size, r.copy, r.is_mixed, r.has_arrived); }
 inline auto fields(FileOutdated& r) { return std::tie(r.path, r.before_look); }
 inline auto fields(FileTime& r) { return std::tie(r.path, r.modified_unix_ns); }

@@ -190,7 +190,7 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   }
   if (taken + told == 0 && (!last_block_ || look.time < *last_block_ + kLongestSilence)) return {};
   last_block_ = look.time;
-  encoder_.add(FilesLook{look.number, look.time, untold, is_remade_});
+  encoder_.add(FilesLook{look.number, look.time, untold, is_remade_, true});
   return encoder_.seal();
 }
 

@@ -65,6 +65,10 @@ bool may_begin(const MirroredFile& file, const MirroredFile& other) {
          samples_agree(file, other);
 }
 
+bool may_begin_unchanged(const MirroredFile& file, const MirroredFile& other) {
+  return may_begin(file, other) && other.bytes <= file.host_bytes && other.samples.starts_with(file.samples);
+}
+
 bool may_come_from(const MirroredFile& file, const MirroredFile& other) {
   return may_begin(file, other) || (!file.has_arrived && file.bytes < other.bytes &&
                                     std::min(file.host_bytes, other.bytes) > kCheapToResend);
@@ -93,16 +97,6 @@ void MirrorIndex::take(const Record& record) {
     if (file.patches.insert_or_assign(patch.offset, records_).second)
       weigh(patch.path, file, kRecordWeight + patch.path.size() + patch.bytes.size());
   };
-  const auto take_move = [&](const FileMove& move) {
-    weight_ += move.path.size();
-    if (move.is_arrival) {
-      set_aside(move.path);
-      if (auto moved = moving_.extract(move.inode)) files_[move.path] = std::move(moved.mapped());
-    } else if (auto moved = files_.extract(move.path)) {
-      moving_[move.inode] = std::move(moved.mapped());
-      forget(kAside + move.path);
-    }
-  };
   const auto take_state = [&](const FileState& state) {
     weight_ += state.path.size();
     MirroredFile& file = entry(state.path);
@@ -114,10 +108,31 @@ void MirrorIndex::take(const Record& record) {
     file.has_arrived |= state.has_arrived || (file.bytes > 0 && !is_lacking(file));
     forget_replaced(state.path);
   };
-  std::visit(Overloaded{take_piece, take_patch, take_move, take_state,
+  std::visit(Overloaded{take_piece, take_patch, take_state, [&](const FileMove& move) { take_move(move); },
                         [&](const PartStart& start) { start_ = start; },
                         [&](const FilesLook& look) { look_ = look; }, [](const auto&) {}},
              record);
+}
+
+// The version that is set aside goes with the file, unless the new path has a whole one of its own.
+void MirrorIndex::take_move(const FileMove& move) {
+  weight_ += move.path.size();
+  const std::string aside = kAside + move.path;
+  if (!move.is_arrival) {
+    auto moved = files_.extract(move.path);
+    if (!moved) return;
+    moving_[move.inode] = std::move(moved.mapped());
+    if (const auto earlier = files_.find(aside); earlier != files_.end() && look_.follows_renames)
+      moving_aside_[move.inode] = earlier->second;
+    return forget(aside);
+  }
+  set_aside(move.path);
+  if (auto moved = moving_.extract(move.inode)) files_[move.path] = std::move(moved.mapped());
+  auto earlier = moving_aside_.extract(move.inode);
+  if (!earlier || (files_.contains(aside) && files_.at(aside).has_arrived)) return;
+  forget(aside);
+  aside_weight_ += earlier.mapped().weight;
+  files_[aside] = std::move(earlier.mapped());
 }
 
 void MirrorIndex::finish() {

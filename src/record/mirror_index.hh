@@ -37,7 +37,9 @@ bool is_lacking(const MirroredFile& file);
 bool lacks_version(const MirroredFile& file, const MirroredFile& other);
 // Whether `file` has yet to arrive, and may be the whole version `other` under a new name.
 bool may_begin(const MirroredFile& file, const MirroredFile& other);
-// The same, or both are long and `other` has more bytes, whichever they are.
+// The same, but only if it is no shorter and no sample differs.
+bool may_begin_unchanged(const MirroredFile& file, const MirroredFile& other);
+// As may_begin(), or both are long and `other` has more bytes, whichever they are.
 bool may_come_from(const MirroredFile& file, const MirroredFile& other);
 
 // What a FileTail's part comes to: its files, without their bytes. A new version may take many turns to
@@ -73,6 +75,7 @@ class MirrorIndex {
   void forget(const std::string& path);
   void spread_mixture(const std::string& database);
   void set_aside(const std::string& path);
+  void take_move(const FileMove& move);
   void forget_replaced(const std::string& path);
   void weigh(const std::string& path, MirroredFile& file, uint64_t weight);
   uint64_t& total_for(const std::string& path);
@@ -80,7 +83,7 @@ class MirrorIndex {
   PartStart start_;
   FilesLook look_;
   std::map<std::string, MirroredFile> files_;
-  std::map<uint64_t, MirroredFile> moving_;  // By inode.
+  std::map<uint64_t, MirroredFile> moving_, moving_aside_;  // By the inode of the latest version.
   uint64_t records_ = 0, weight_ = 0, live_weight_ = 0, aside_weight_ = 0;
 };
 

@@ -220,6 +220,8 @@ struct FilesLook {
   RunTime time{};
   uint64_t untold = 0;     // Files that have changed, and for whose FileState there was no room.
   bool is_remade = false;  // The mirror was begun in mid-run, in another's place.
+  // A saved result keeps its files, so a mirror without this is read by the narrower rules of its time.
+  bool follows_renames = false;
 };
 
 // In a FileTail's part: how long a file is on its host, and how far the copy has got.

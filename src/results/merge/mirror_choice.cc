@@ -21,6 +21,7 @@ uint64_t bytes_lacking(const MirroredEntry& entry) {
 // Whether `entry` was made again, and has at least so many bytes of a file that is like one of `other`'s.
 bool has_only_begun(const MirroredEntry& entry, const MirroredEntry& other, uint64_t least,
                     bool (*is_like)(const MirroredFile&, const MirroredFile&)) {
+  if (!entry.mirror->index.look().follows_renames) is_like = may_begin_unchanged;
   return entry.mirror->index.look().is_remade && std::ranges::any_of(entry.files, [&](const auto& own) {
            const auto is_begun = [&](const auto& each) { return is_like(*own.second, *each.second); };
            return is_lacking(*own.second) && own.second->bytes >= least &&

@@ -244,6 +244,26 @@ TEST_F(FileTailTest, ALogThatIsRotatedAfterTheLookKeepsItsCopy) {
   EXPECT_TRUE(is_mirrored("log"));
 }
 
+TEST_F(FileTailTest, ACheckpointThatIsRenamedOnItsWayTakesItsLastWholeVersionAlong) {
+  append("latest", std::string(6 * kTurn, '1'));
+  for (int count = 0; count < 8; ++count) turn();
+  append("draft", std::string(7 * kTurn, '2'));
+  rename("draft", "latest");
+  turn();
+  rename("latest", "best");
+  turn();
+  MirrorIndex if_lost = index_;
+  if_lost.finish();
+  ASSERT_EQ(if_lost.files().size(), 1);
+  EXPECT_EQ(if_lost.files().at("best").bytes, 6 * kTurn);
+  EXPECT_TRUE(is_lacking(if_lost.files().at("best")));
+
+  for (int count = 0; count < 8; ++count) turn();
+  EXPECT_TRUE(is_mirrored("best"));
+  EXPECT_EQ(index_.files().size(), 1);
+  EXPECT_EQ(index_.aside_weight(), 0);
+}
+
 TEST_F(FileTailTest, AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy) {
   append("call.0", std::string(3 * kTurn, 'c'));
   for (int count = 0; count < 5; ++count) turn();

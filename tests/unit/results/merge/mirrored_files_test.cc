@@ -48,7 +48,7 @@ class MirroredFiles : public testing::Test {
     }
     for (const auto& [path, size] : longer)
       states.emplace_back(FileState{path, size, FileState::Copy::kBehind, mixed_.contains(path)});
-    if (ms > 0) states.emplace_back(FilesLook{ms / 100, at_ms(ms), 0, is_remade_});
+    if (ms > 0) states.emplace_back(FilesLook{ms / 100, at_ms(ms), 0, is_remade_, follows_renames_});
     MirrorSource& mirror = sources_.mirrors.emplace_back(MirrorSource{.part = part_of(files, states)});
     PartStream().take(read_file(mirror.part), [&](const Record& record) { mirror.index.take(record); });
     mirror.index.finish();
@@ -66,7 +66,7 @@ class MirroredFiles : public testing::Test {
   std::vector<std::string> warnings_;
   int parts_ = 0;
   // For the next mirrors.
-  bool is_remade_ = false;
+  bool is_remade_ = false, follows_renames_ = true;
   std::set<std::string> mixed_;
 };
 
@@ -200,6 +200,15 @@ TEST_F(MirroredFiles, ARecordingThatWasFinishedAndRenamedBeforeItsMirrorWasMadeA
     if (bytes == sound) whole.push_back(path);
   }
   EXPECT_THAT(whole, ElementsAre("cut/old", "header/old", "shifted+mirror/old", "unfinished+mirror/old"));
+}
+
+TEST_F(MirroredFiles, AResultThatWasSavedWithoutSuchARecordingKeepsItsFiles) {
+  const std::string sound(3 << 20, 's');
+  follows_renames_ = false;
+  in_mirror(6000, {{"a/old", sound}});
+  is_remade_ = true;
+  in_mirror(12000, {{"a/new", "RIFF"}}, {{"a/new", sound.size()}});
+  EXPECT_EQ(merged(), (Files{{"a/new", "RIFF"}}));
 }
 
 TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
