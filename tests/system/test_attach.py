@@ -457,6 +457,35 @@ def test_a_sender_learns_the_mtu_of_an_attached_wire(skein, lab):
     assert {row["fate"] for row in lab.rows()} == {"delivered"}
 
 
+@pytest.mark.parametrize("is_known", [True, False])
+def test_what_is_too_long_for_a_wire_with_less_than_ipv6_needs_is_refused(skein, lab, is_known):
+    lab.wired()
+    lab.machine("ip link set spare mtu 1200")
+    wait_until(lambda: "mtu 1280" in on(skein, "a", "ip", "link", "show", "lan"), "the LAN's MTU")
+    if not is_known:
+        on(skein, "a", "ip", "neighbour", "flush", "dev", "lan")
+    for size in 1230, 1172:
+        send(skein, "v", (7, 7000), ["10.16.0.100"], size)
+    on(skein, "v", "ping", "-c", 1, "-W", 60, "10.16.0.100")
+    assert ends_of_datagrams(skein, lab.run) == ["eth0_mtu", "delivered"]
+
+
+def test_a_sender_learns_the_mtu_of_an_attached_veths_other_end(skein, lab):
+    lab.wired()("ip link set wire mtu 1300")
+    wait_until(lambda: "mtu 1300" in on(skein, "a", "ip", "link", "show", "lan"), "the LAN's MTU")
+    assert "mtu = 1300" in on(skein, "v", "sh", "-c", "ping -c 1 -W 60 -M do -s 1400 10.16.0.100; true")
+    on(skein, "v", "ping", "-c", 1, "-W", 60, "-s", 1400, "10.16.0.100")
+    assert {row["fate"] for row in lab.rows()} == {"delivered"}
+
+
+def test_a_lan_that_a_cable_made_may_be_renamed(skein, lab):
+    lab.attach("--tap", "never-up")
+    on(skein, "a", "sh", "-ec", "ip link set lan down; ip link set lan name br0; ip link set br0 up")
+    wait_for_port(skein, True)
+    send(skein, "v", (7, 7000), ["10.16.0.200"], 1)
+    assert ends_of_datagrams(skein, lab.run) == ["eth0_down"]
+
+
 def test_a_sender_learns_the_mtu_of_an_attached_tap(skein, lab):
     lab.attach("--tap", "low")
     lab.machine(f"ip link set low mtu 1400; {configure('low')}; {ASK} 10.0.0.2")

@@ -413,6 +413,18 @@ def test_an_address_whose_heir_cannot_be_reached_is_refused(skein, address, owne
     assert ends_of_datagrams(skein, run) == ["eth0_down"]
 
 
+@pytest.mark.parametrize("own", [{}, {"nat": True}, {"links": [{"name": "x"}, {"name": "y"}]}], ids=str)
+def test_nothing_for_a_lan_that_is_down_goes_round_the_sky(any_user, own):
+    skein = any_user
+    run = start(skein, {"a": {"devices": ["tv"], **own}}, hosts=1)
+    send(skein, "tv", (7000, 7), ["10.0.0.2", "fd00::2"], 1)
+    on(skein, "a", "ip", "link", "set", "lan", "down")
+    addresses = ["10.0.0.1", "fd00::1"] if "nat" in own else ["10.16.0.2", "fd00::10:2"]
+    send(skein, "v", (7, 7000), addresses, 1)
+    on(skein, "a", "bash", "-c", "for to in 10.16.0.2 fd00::10:2; do echo >/dev/udp/$to/7000; done; true")
+    assert ends_of_datagrams(skein, run) == ["eth0_down"] * 2
+
+
 def test_a_device_whose_port_is_down_gets_nothing(skein):
     run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
     on(skein, "a", "ip", "link", "set", "lan.2", "down")

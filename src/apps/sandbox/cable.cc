@@ -33,7 +33,7 @@ struct CableNote {
     kLosses,   // The outer end has lost `count` more frames.
     kLast,     // Its sender has passed on all that was waiting.
     kFirst,    // The outer end has taken its place.
-    kMtu,      // The LAN's port is to have an MTU of `count`.
+    kMtu,      // The outer interface now has an MTU of `count`.
     kRunning,  // `count` says whether the outer interface now takes frames.
     kAddress,  // Its hardware address has changed, perhaps many times.
   };
@@ -124,14 +124,18 @@ class CableEnd {
 
   // An interface may also refuse a frame for being down or for its MTU, and those are its owner's choice.
   bool put_finds_no_room(std::string_view frame) {
-    return !plug_->put(frame) && errno != EMSGSIZE && plug_->is_running();
+    return !plug_->put(frame) && errno != EMSGSIZE && plug_->is_running() &&
+           frame.size() <= size_t{plug_->mtu()} + ETH_HLEN;
   }
 
   // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
   void change_port(CableNote note) try {
     if (note.kind == CableNote::kAddress) Netlink{}.doubt_neighbours();
-    if (note.kind == CableNote::kMtu)
-      Netlink{}.set_mtu(plug_->interface(), static_cast<uint32_t>(note.count));
+    if (const auto mtu = static_cast<uint32_t>(note.count); note.kind == CableNote::kMtu) {
+      // With less than IPv6 needs, the whole LAN would lose that.
+      Netlink{}.set_group(plug_->interface(), mtu < kLeastIpv6Mtu ? mtu : 0);
+      Netlink{}.set_mtu(plug_->interface(), std::max(mtu, kLeastIpv6Mtu));
+    }
     if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_->interface(), IFF_NOARP, note.count == 0);
   } catch (const std::runtime_error&) {
     return;  // The port has gone, which the next look at it reports.
@@ -202,8 +206,7 @@ class CableEnd {
     while (recv(news_.get(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
     const std::optional<InterfaceReport> now = Netlink{}.report_on(plug_->interface());
     if (!now) return;
-    // With less than IPv6 needs, the whole LAN would lose that.
-    const uint32_t mtu = std::clamp<uint32_t>(now->mtu, kLeastIpv6Mtu, ETH_DATA_LEN);
+    const uint32_t mtu = std::min<uint32_t>(plug_->mtu(), ETH_DATA_LEN);
     if (std::exchange(mtu_, mtu) != mtu) outbox_.add(bytes_of(CableNote{CableNote::kMtu, mtu}));
     if (std::exchange(address_, now->hardware_address).value_or(now->hardware_address) !=
         now->hardware_address)

@@ -12,7 +12,8 @@
 // added to an eventfd, which the LAN's end has from its host as descriptor 3.
 //
 // While the outer interface is down, the LAN's port has IFF_NOARP, for the host to see. That means nothing to
-// a bridge, so no frame is lost to it.
+// a bridge, so no frame is lost to it. Likewise, the port's group is an MTU that is too low for the port
+// itself, or 0.
 namespace skein {
 
 inline constexpr const char* kLanEndArgument = "--internal-lan-end";

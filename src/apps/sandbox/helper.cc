@@ -72,7 +72,7 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
       to_helper.send(kPacketSocket, {sockets.tap.get()});
     }
     channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-    if (sockets.counts) channel.send({{"bridge", made.lan}}, {sockets.counts.get(), sockets.sockets.get()});
+    if (sockets.counts) channel.send({}, {sockets.counts.get(), sockets.sockets.get()});
     if (sockets.connections) hand_over(sockets.connections);
     for (size_t at = 0; const StationSockets& device : sockets.devices)
       channel.send({{"interface", made.on_lan[at++].interface}}, {device.probe.get(), device.listener.get()});

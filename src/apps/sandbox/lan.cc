@@ -59,8 +59,10 @@ std::string LanPlace::port() const { return fmt::format("{}.{}", kLanInterface, 
 int open_lan(uint32_t endpoint) {
   keep_bridges_plain();
   Netlink netlink;
-  netlink.add_bridge(kLanInterface, LanPlace{endpoint}.hardware_address());
-  const auto bridge = static_cast<int>(if_nametoindex(kLanInterface));
+  const int bridge = kLanBridge;
+  netlink.add_bridge(kLanInterface, bridge, LanPlace{endpoint}.hardware_address());
+  // While the bridge is down, the default route would send the LAN's packets round the sky.
+  netlink.add_dead_end(LanPlace{endpoint, 0}.ipv4() + "/24");
   keep_neighbours_without_carrier();
   netlink.bring_up(bridge);
   give_router_addresses(bridge, endpoint);
@@ -69,6 +71,7 @@ int open_lan(uint32_t endpoint) {
   // Only so does an attached machine hear of a new hardware address.
   set_if_present(fmt::format("ipv4/conf/{}/arp_notify", kLanInterface), "1");
   if (!takes_ipv6()) return bridge;
+  netlink.add_dead_end(LanPlace{endpoint, 0}.ipv6() + "/120");
   hold_for_neighbours(bridge, true, kBytesAwaitingNeighbour);
   set_if_present(fmt::format("ipv6/conf/{}/ndisc_notify", kLanInterface), "1");
   write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");

@@ -10,6 +10,8 @@
 namespace skein {
 
 inline constexpr const char* kLanInterface = "lan";
+// Its number, whatever a program calls it. It is far past those that the kernel gives out.
+inline constexpr int kLanBridge = 1'000'000;
 inline constexpr uint32_t kFirstLanNumber = 0x10'0000, kLanSize = 256, kEndOfLans = 0x40'0000;
 // An answer to ARP may have to cross a cable, and a first burst waits for it.
 inline constexpr uint32_t kBytesAwaitingNeighbour = 16 << 20;
@@ -39,8 +41,8 @@ struct LanPlace {
   HardwareAddress hardware_address() const;
   // The name of the bridge's port that leads to it.
   std::string port() const;
-  // That port's number, if it is a cable's. It is far past those that the kernel gives out.
-  int cables_port() const { return static_cast<int>(1'000'000 + number); }
+  // That port's number, if it is a cable's.
+  int cables_port() const { return kLanBridge + static_cast<int>(number); }
 };
 
 // Gives the calling thread's namespace its LAN, unless it has it. Returns the bridge's number.

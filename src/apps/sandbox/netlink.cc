@@ -84,6 +84,7 @@ std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
       .has_carrier = (rtnl_link_get_flags(found) & IFF_UP) != 0 && rtnl_link_get_carrier(found) != 0,
       .is_ready = rtnl_link_get_operstate(found) == kOperationalUp,
       .mtu = rtnl_link_get_mtu(found),
+      .group = rtnl_link_get_group(found),
       .dropped_in = rtnl_link_get_stat(found, RTNL_LINK_RX_DROPPED),
       .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED),
       .hardware_address = bytes_in(rtnl_link_get_addr(found))};
@@ -125,10 +126,11 @@ void Netlink::add_lan_veth(const std::string& name, int bridge, const char* far_
   check(rtnl_link_add(socket_.get(), near.get(), NLM_F_CREATE | NLM_F_EXCL), "add a veth");
 }
 
-void Netlink::add_bridge(const char* name, const HardwareAddress& address) {
+void Netlink::add_bridge(const char* name, int number, const HardwareAddress& address) {
   const auto bridge = own(rtnl_link_alloc(), rtnl_link_put);
   check(rtnl_link_set_type(bridge.get(), "bridge"), "describe a bridge");
   rtnl_link_set_name(bridge.get(), name);
+  rtnl_link_set_ifindex(bridge.get(), number);
   rtnl_link_set_addr(bridge.get(), hardware_address(address).get());
   check_added(rtnl_link_add(socket_.get(), bridge.get(), NLM_F_CREATE | NLM_F_EXCL),
               "add a LAN, which needs the kernel's module bridge");
@@ -163,6 +165,12 @@ void Netlink::set_mtu(int interface, uint32_t mtu) {
   const auto link = link_numbered(interface);
   rtnl_link_set_mtu(link.get(), mtu);
   check(rtnl_link_add(socket_.get(), link.get(), 0), "set an MTU");
+}
+
+void Netlink::set_group(int interface, uint32_t group) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_group(link.get(), group);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set an interface's group");
 }
 
 void Netlink::set_queue_length(int interface, uint32_t frames) {
@@ -202,6 +210,25 @@ std::optional<InterfaceReport> Netlink::report_on(int interface) {
   return ask_for_report(socket_.get(), interface);
 }
 
+std::optional<uint32_t> Netlink::mtu_of_peer(int interface) {
+  rtnl_link* found = nullptr;
+  if (rtnl_link_get_kernel(socket_.get(), interface, nullptr, &found) < 0) return std::nullopt;
+  const auto link = own(found, rtnl_link_put);
+  if (rtnl_link_is_veth(found) == 0) return std::nullopt;
+  std::string body{bytes_of(ifinfomsg{.ifi_index = rtnl_link_get_link(found)})};
+  if (int32_t network = 0; rtnl_link_get_link_netnsid(found, &network) == 0)
+    body += raw_netlink::number(IFLA_TARGET_NETNSID, network);
+  const std::string peer =
+      raw_netlink::ask_through(nl_socket_get_fd(socket_.get()), raw_netlink::request(RTM_GETLINK, 0, body))
+          .value_or("");
+  if (peer.size() < sizeof(ifinfomsg)) return std::nullopt;
+  uint32_t mtu = 0;
+  const std::string_view attribute =
+      raw_netlink::find(std::string_view{peer}.substr(sizeof(ifinfomsg)), IFLA_MTU);
+  return attribute.copy(reinterpret_cast<char*>(&mtu), sizeof mtu) == sizeof mtu ? std::optional{mtu}
+                                                                                 : std::nullopt;
+}
+
 void Netlink::add_address(int interface, const std::string& address) {
   const auto assignment = own(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(assignment.get(), interface);
@@ -227,6 +254,15 @@ void Netlink::add_route(int interface, const std::string& next_hop, const Kernel
   rtnl_route_add_nexthop(route.get(), hop.release());
   rtnl_route_set_flags(route.get(), RTNH_F_ONLINK);
   check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route through " + next_hop);
+}
+
+void Netlink::add_dead_end(const std::string& prefix) {
+  const auto route = own(rtnl_route_alloc(), rtnl_route_put);
+  rtnl_route_set_table(route.get(), RT_TABLE_MAIN);
+  rtnl_route_set_priority(route.get(), INT32_MAX);
+  check(rtnl_route_set_type(route.get(), RTN_UNREACHABLE), "describe a route");
+  check(rtnl_route_set_dst(route.get(), parse_address(prefix).get()), "set the route to " + prefix);
+  check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route to " + prefix);
 }
 
 void Netlink::add_neighbour(int interface, const std::string& address) {

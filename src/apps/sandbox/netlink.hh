@@ -31,7 +31,7 @@ struct InterfaceParts {
 struct InterfaceReport {
   bool has_carrier = false;  // So it is up, and so is a veth's other end.
   bool is_ready = false;     // The kernel has acted on the carrier, and started its queue.
-  uint32_t mtu = 0, carrier_changes = 0;
+  uint32_t mtu = 0, carrier_changes = 0, group = 0;
   uint64_t dropped_in = 0, dropped_out = 0;  // Frames.
   HardwareAddress hardware_address{};
 };
@@ -48,13 +48,14 @@ class Netlink {
   // The same, but both ends use ARP and multicast, and this one is a port of the bridge.
   void add_lan_veth(const std::string& name, int bridge, const char* far_name, int far_namespace,
                     const HardwareAddress& far_address);
-  void add_bridge(const char* name, const HardwareAddress& address);
+  void add_bridge(const char* name, int number, const HardwareAddress& address);
   // And brings it up.
   void add_to_bridge(int interface, int bridge);
   void bring_up(int interface);
   void set_flag(int interface, unsigned flag, bool is_on);
   void set_hardware_address(int interface, const HardwareAddress& address);
   void set_mtu(int interface, uint32_t mtu);
+  void set_group(int interface, uint32_t group);
   void set_queue_length(int interface, uint32_t frames);
   // The machine's default queue may drop frames, or pace them, and no count of the interface's shows that.
   void remove_queue(int interface);
@@ -63,8 +64,12 @@ class Netlink {
   std::optional<uint64_t> count_ingress(int interface);
   // Nothing if it is no longer there.
   std::optional<InterfaceReport> report_on(int interface);
+  // That of a veth's other end, in any namespace. Nothing if it has none, or the kernel will not say.
+  std::optional<uint32_t> mtu_of_peer(int interface);
   void add_address(int interface, const std::string& address);
   void add_route(int interface, const std::string& next_hop, const KernelRoute& spec);
+  // Makes the prefix unreachable while it has no other route.
+  void add_dead_end(const std::string& prefix);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
   // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.

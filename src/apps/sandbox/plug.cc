@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 
@@ -34,6 +35,12 @@ std::string Plug::name() const {
 // IFF_RUNNING follows the carrier only after a moment.
 bool Plug::is_running() const {
   return Netlink{}.report_on(interface_).value_or(InterfaceReport{}).has_carrier;
+}
+
+uint32_t Plug::mtu() const {
+  Netlink netlink;
+  const uint32_t own = netlink.report_on(interface_).value_or(InterfaceReport{.mtu = UINT32_MAX}).mtu;
+  return std::min(own, netlink.mtu_of_peer(interface_).value_or(own));
 }
 
 TapPlug::TapPlug(const std::string& tap, int number)

@@ -32,6 +32,8 @@ class Plug {
   // Throws if the interface has gone.
   std::string name() const;
   bool is_running() const;
+  // The longest packet that it passes on. A veth's other end may take less than it does itself.
+  uint32_t mtu() const;
 
  protected:
   explicit Plug(FileDescriptor file) : file_(std::move(file)) {}

@@ -133,7 +133,6 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   if (asked.devices.empty()) return;
   Channel::Message own = receive_step(*channel_);
   LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};
-  router.bridge = own.body.at("bridge").get<int>();
   router.sockets = std::move(own.files.at(1));
   if (asked.has_nat) router.connections = receive_file(*channel_);
   while (listeners.size() < asked.devices.size()) {
@@ -203,19 +202,26 @@ uint32_t Sandbox::count_cable_places(uint32_t station) const noexcept {
   return std::min<uint32_t>(cables_laid_[station], LanPlace::kLastAttached + 1 - LanPlace::kFirstAttached);
 }
 
-std::optional<bool> Sandbox::is_attached_up(uint32_t station, uint32_t place) const noexcept {
+std::optional<InterfaceState> Sandbox::interface_of_attached(uint32_t station, uint32_t place) const {
   if (place - LanPlace::kFirstAttached >= count_cable_places(station)) return std::nullopt;
-  const std::optional<ifreq> port =
-      flags_of_interface(probes_[station].socket, LanPlace{.number = place}.cables_port());
-  if (!port) return std::nullopt;
-  return (port->ifr_flags & (IFF_UP | IFF_NOARP)) == IFF_UP;
+  const FileDescriptor& socket = probes_[station].socket;
+  const int port = LanPlace{.number = place}.cables_port();
+  const std::optional<ifreq> flags = flags_of_interface(socket, port);
+  if (!flags) return std::nullopt;
+  if ((flags->ifr_flags & (IFF_UP | IFF_NOARP)) != IFF_UP) return InterfaceState{};
+  uint32_t lower_mtu = 0;
+  if (state_of_interface(socket, port).mtu == kLeastIpv6Mtu) {
+    const std::lock_guard lock{asking_};
+    lower_mtu = report_on_interface(socket.get(), port).value_or(InterfaceReport{}).group;
+  }
+  return InterfaceState{.is_up = true, .mtu = lower_mtu != 0 ? lower_mtu : UINT32_MAX};
 }
 
 uint32_t Sandbox::place_at_port(uint32_t station, int port) const noexcept {
   const std::vector<int>& ports = routers_[station].ports;
   if (const auto found = std::ranges::find(ports, port); found != ports.end())
     return LanPlace::kFirstDevice + static_cast<uint32_t>(found - ports.begin());
-  return static_cast<uint32_t>(std::max(port - LanPlace{.number = 0}.cables_port(), 0));
+  return static_cast<uint32_t>(std::max(port - kLanBridge, 0));
 }
 
 InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) const noexcept {
@@ -225,14 +231,7 @@ InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) con
 }
 
 InterfaceState Sandbox::bridge_of(uint32_t station) const noexcept {
-  return state_of_interface(probes_[station].socket, routers_[station].bridge);
-}
-
-int Sandbox::number_of_bridge(uint32_t station) const noexcept {
-  if (routers_[station].bridge != 0) return routers_[station].bridge;
-  ifreq request{};
-  std::string_view{kLanInterface}.copy(request.ifr_name, IFNAMSIZ - 1);
-  return ioctl(probes_[station].socket.get(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0;
+  return state_of_interface(probes_[station].socket, kLanBridge);
 }
 
 bool Sandbox::has_nat(uint32_t station) const {

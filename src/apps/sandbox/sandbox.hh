@@ -92,19 +92,19 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // These eleven are for an endpoint's first link. Its cables have had at most so many places, from the
+  // These ten are for an endpoint's first link. Its cables have had at most so many places, from the
   // first.
   uint32_t count_cable_places(uint32_t station) const noexcept;
   // What the cable at that place on its LAN has reported of the interface at its far end, if there is one.
-  std::optional<bool> is_attached_up(uint32_t station, uint32_t place) const noexcept;
+  // An MTU that the whole LAN follows is left out.
+  std::optional<InterfaceState> interface_of_attached(uint32_t station, uint32_t place) const;
   // The place that a port of its LAN leads to, or 0.
   uint32_t place_at_port(uint32_t station, int port) const noexcept;
   size_t count_devices(uint32_t station) const noexcept { return routers_[station].devices.size(); }
   // It counts as down while its port is.
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
   InterfaceState bridge_of(uint32_t station) const noexcept;
-  int number_of_bridge(uint32_t station) const noexcept;  // Even of one that a cable has made.
-  bool has_nat(uint32_t station) const;                   // False until it has a LAN.
+  bool has_nat(uint32_t station) const;  // False until it has a LAN.
   // Its kernel's answer to a request of NETLINK_SOCK_DIAG, or its NAT's to one of NETLINK_NETFILTER. Empty if
   // there is none.
   std::string ask_of_sockets(uint32_t station, std::string_view request) const;
@@ -148,8 +148,7 @@ class Sandbox {
 
   struct Router {
     std::vector<Probe> devices;
-    std::vector<int> ports;  // Theirs.
-    int bridge = 0;
+    std::vector<int> ports;               // Theirs.
     FileDescriptor sockets, connections;  // Under `asking_router_`.
   };
 

@@ -153,7 +153,7 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   }
   if (owner != nullptr ? owner->has_nat : station.has_nat) {
     for (const StationAlias& alias : station.aliases)
-      translate_to_alias(static_cast<int>(if_nametoindex(kLanInterface)), station.interface, alias);
+      translate_to_alias(kLanBridge, station.interface, alias);
   }
   enter_network(hub);
   return {std::move(station), std::move(sockets)};

@@ -10,13 +10,17 @@ namespace skein {
 
 void DeviceGate::look_at_members() {
   has_nat_ = sandbox_.has_nat(station_);
-  fits_all_ = SIZE_MAX;
+  bridge_ = sandbox_.has_lan(station_) ? sandbox_.bridge_of(station_) : InterfaceState{.is_up = true};
+  fits_all_ = bridge_.is_up ? SIZE_MAX : 0;
   for (size_t device = 0; device < sandbox_.count_devices(station_); ++device)
     fits_all_ = std::min<size_t>(fits_all_, sandbox_.interface_of_device(station_, device).mtu);
-  cables_up_ = cables_down_ = 0;
+  fits_some_cable_ = cables_up_ = cables_down_ = 0;
   for (uint32_t cable = 0; cable < sandbox_.count_cable_places(station_); ++cable) {
-    if (const std::optional<bool> is_up = sandbox_.is_attached_up(station_, LanPlace::kFirstAttached + cable))
-      ++(*is_up ? cables_up_ : cables_down_);
+    const auto far_end = sandbox_.interface_of_attached(station_, LanPlace::kFirstAttached + cable);
+    if (!far_end) continue;
+    ++(far_end->is_up ? cables_up_ : cables_down_);
+    fits_all_ = std::min<size_t>(fits_all_, far_end->mtu);
+    fits_some_cable_ = std::max<size_t>(fits_some_cable_, far_end->mtu);
   }
   // A NAT still has the connections of a machine that has left.
   most_cables_ = std::max(
@@ -58,7 +62,8 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
 Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {
   if (is_device(place))
     return refusal_by(sandbox_.interface_of_device(station_, place - LanPlace::kFirstDevice), bytes);
-  return sandbox_.is_attached_up(station_, place).value_or(true) ? Detail::kNone : Detail::kEth0Down;
+  const std::optional<InterfaceState> far_end = sandbox_.interface_of_attached(station_, place);
+  return far_end ? refusal_by(*far_end, bytes) : Detail::kNone;
 }
 
 bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
@@ -80,10 +85,10 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   const IpAddress address = names_device ? ip->destination : receiver_behind_nat(*ip, packet);
   const std::optional<LanPlace> place = lan_place_at(address);
   if (!place) return {};
-  Verdict verdict = judge_by_neighbours({address, place->number}, packet.size(), now);
-  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
-  if (verdict.refusal == Detail::kEth0Mtu && packet.size() > sandbox_.bridge_of(station_).mtu) return {};
+  const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
+  Verdict verdict = judge_by_neighbours({address, place->number}, bytes, now);
+  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
   return names_device && has_socket_at_destination(sandbox_, station_, *ip) ? Verdict{} : verdict;
 }
 
@@ -93,6 +98,7 @@ DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, si
     found_.set(receiver.key());
     return {};
   }
+  if (!bridge_.is_up && !has_route_to(sandbox_, station_, receiver.address)) return {Detail::kEth0Down};
   Neighbour entry = neighbour_on_lan(sandbox_, station_, receiver.address);
   if (const auto open = searches_.find(receiver.key()); open != searches_.end())
     open->second->hear(entry, now);
@@ -113,7 +119,8 @@ DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, si
 DeviceGate::Verdict DeviceGate::judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes,
                                               RunTime now) {
   const bool is_owner_down = refusal_at(receiver.number, 0) != Detail::kNone;
-  bool may_be_down = is_owner_down || cables_down_ > 0, may_be_up = cables_up_ > 0;
+  bool may_be_down = is_owner_down || cables_down_ > 0,
+       may_be_up = cables_up_ > 0 && bytes <= fits_some_cable_;
   for (uint32_t place = LanPlace::kFirstDevice; fits_all_ < kMtu && is_device(place); ++place) {
     if (!device_holds(place, receiver.address)) continue;
     const Detail refusal = refusal_at(place, bytes);
@@ -121,6 +128,7 @@ DeviceGate::Verdict DeviceGate::judge_unfound(const Receiver& receiver, const Ne
     (refusal == Detail::kNone ? may_be_up : may_be_down) = true;
   }
   if (is_owner_down && !may_be_up) return {Detail::kEth0Down};
+  if (cables_up_ > 0 && !may_be_up) return {Detail::kEth0Mtu};
 
   std::shared_ptr<NeighbourSearch>& search = searches_[receiver.key()];
   if (!search || search->is_over()) {

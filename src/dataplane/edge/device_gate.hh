@@ -63,6 +63,8 @@ class DeviceGate {
   const uint32_t station_;
   std::optional<uint64_t> asked_in_;
   size_t fits_all_ = 0;  // Bytes.
+  size_t fits_some_cable_ = 0;
+  InterfaceState bridge_;
   bool has_nat_ = false;
   uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
   // Both by Receiver::key(). Those that took any packet, when last asked about, and each one's latest search.

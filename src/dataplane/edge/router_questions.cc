@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/raw_netlink.hh"
 
 namespace skein {
@@ -73,10 +74,17 @@ IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSum
   return ip.destination;
 }
 
-std::string neighbour_named(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
-                            uint8_t flags) {
-  const ndmsg header{
-      .ndm_family = family_of(address), .ndm_ifindex = sandbox.number_of_bridge(station), .ndm_flags = flags};
+unsigned type_of_route(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
+                       const IpAddress& address) {
+  const std::string body =
+      std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
+  const std::string route =
+      sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
+  return route.size() < sizeof(rtmsg) ? unsigned{RTN_UNSPEC} : header_at<rtmsg>(route).rtm_type;
+}
+
+std::string neighbour_named(const IpAddress& address, uint8_t flags) {
+  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_flags = flags};
   return std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
 }
 
@@ -127,18 +135,18 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
 
 bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
                    const IpAddress& address) {
-  const std::string body =
-      std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
-  const std::string route =
-      sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
-  const unsigned type =
-      route.size() < sizeof(rtmsg) ? unsigned{RTN_UNSPEC} : header_at<rtmsg>(route).rtm_type;
+  const unsigned type = type_of_route(sandbox, station, device, address);
   return type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
 }
 
+bool has_route_to(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
+  const unsigned type = type_of_route(sandbox, station, {}, address);
+  return type != RTN_UNSPEC && type != RTN_UNREACHABLE;
+}
+
 Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
-  const std::string answer = sandbox.ask_of_routes(
-      station, {}, raw_netlink::request(RTM_GETNEIGH, 0, neighbour_named(sandbox, station, address, 0)));
+  const std::string answer =
+      sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, neighbour_named(address, 0)));
   if (answer.size() < sizeof(ndmsg)) return {};
   const auto header = header_at<ndmsg>(answer);
   const std::string_view attributes = std::string_view{answer}.substr(sizeof header);
@@ -152,14 +160,14 @@ Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAdd
 
 void doubt_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
                      const Neighbour& entry) {
-  const std::string unasked = neighbour_named(sandbox, station, address, entry.flags);
+  const std::string unasked = neighbour_named(address, entry.flags);
   sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, unasked));
 }
 
 int port_of_neighbour(const Sandbox& sandbox, uint32_t station, const Neighbour& entry) {
   const std::string body = std::string{bytes_of(ndmsg{.ndm_family = AF_BRIDGE})} +
                            raw_netlink::attribute(NDA_LLADDR, entry.hardware_address) +
-                           raw_netlink::number(NDA_MASTER, sandbox.number_of_bridge(station));
+                           raw_netlink::number(NDA_MASTER, kLanBridge);
   const std::string found = sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_GETNEIGH, 0, body));
   return found.size() < sizeof(ndmsg) ? 0 : header_at<ndmsg>(found).ndm_ifindex;
 }

@@ -17,6 +17,8 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
 bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
                    const IpAddress& address);
 
+bool has_route_to(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
+
 // The station's entry for an address on its LAN.
 struct Neighbour {
   enum State : uint8_t { kUnasked, kAsking, kAnswered, kFailed };
