@@ -33,6 +33,7 @@ CELL = {
     "traffic": [DOWN | {"to": "village"}],
     "cells": [{"members": "village", "up_rate": "12 Mbit/s", "down_rate": "12 Mbit/s"}],
 }
+CELL_UP = CELL | {"traffic": [{"from": "village", "to": "gateway", "rate": "20 Mbit/s"}]}
 FORESEEN = {
     "obstructions": {
         "terminals": [TOWN | {"obstructions": [{"azimuth": [270, 90]}]}],
@@ -54,6 +55,7 @@ FORESEEN = {
         for least, most in [("300 ms", "300 ms"), ("50 ms", "600 ms")]
     },
     "a cell": CELL,
+    "a cell with lossy uplinks": CELL_UP | {"terminal": {"up_loss": "30 %"}},
     "a cell behind a narrower gateway": CELL | {"gateway": {"antennas": 1, "rate": "10 Mbit/s"}},
     "a cell behind a wider gateway": CELL | {"gateway": {"antennas": 1, "rate": "16 Mbit/s"}},
     "a cell behind a lossy gateway": CELL | {"events": [{"at": "0 s", "node": "g", "loss": "75 %"}]},
@@ -97,6 +99,7 @@ def test_check_foresees(skein, what):
     [
         ("a full managed queue", {"gateway": {"antennas": 1, "rate": "8 Mbit/s", "discipline": "dualpi2"}}),
         ("long turns in a full cell", CELL | {"terminals": [VILLAGE | {"count": 100}]}),
+        ("long turns in a full cell", CELL_UP | HELD),
         ("users that back off", {"traffic": [{"from": "gateway", "to": "town", "model": "web"}]}),
         ("balancing by load", TIED | {"routing": {"balance": True}}),
         ("the controller's answers", {"routing": {"controller": "true"}}),

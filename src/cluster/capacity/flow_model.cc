@@ -223,6 +223,9 @@ class FlowModel::Solver {
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
     totals.turn_s += stream.packets_per_s * passage.turn_s_per_bit * model_.packet_bits_[flow.entry];
+    if (const OutageSettings& outages = network_.terminal_settings(terminal).outages;
+        passage.wait_s > 0 && outages.holds() && gaps_.outage_share(terminal) > 0)
+      totals.turn_s += stream.packets_per_s * to_seconds(outages.outage_max);
     totals.hops += direction == Direction::kUp ? stream.packets_per_s : 0;
     stream.wait(passage.wait_s, cell_management(network_, epoch_,
                                                 cell_of(network_, network_.terminal_node(terminal)).value()));
@@ -299,6 +302,8 @@ class FlowModel::Solver {
       stream.wait_s += held.wait_s;
       stream.outage_wait_s += held.wait_s;
     }
+    // A packet that the link loses has had its turn in the cell.
+    if (direction == Direction::kUp) cross_cell(flow, terminal, direction, stream, totals);
     thin(stream, 1 - gaps_.obstructed_share(terminal), totals.no_link);
     thin(stream, 1 - changed.loss.value_or(settings.noise(direction).loss), totals.no_link);
     totals.hops += stream.packets_per_s;
@@ -309,7 +314,6 @@ class FlowModel::Solver {
       sending_bps =
           std::min(sending_bps, rate_bps_of(cell_limiter(network_, *cell, direction, epoch_.start)));
     stream.wait_s += passage.wait_s + model_.packet_bits_[flow.entry] / sending_bps;
-    if (direction == Direction::kUp) cross_cell(flow, terminal, direction, stream, totals);
   }
 
   void cross_link(const Flow& flow, uint32_t link, Stream& stream, FlowTotals& totals) const {

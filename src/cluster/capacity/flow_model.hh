@@ -18,7 +18,7 @@ struct FlowTotals {
   // Sums over a second's delivered packets. Propagation includes fixed delays.
   double propagation_s = 0, wait_s = 0;
   double managed_wait_s = 0;  // The part of `wait_s` that is in managed queues, were they tail drop.
-  double turn_s = 0;          // The time between two turns in full fair cells, by which `wait_s` may be off.
+  double turn_s = 0;          // The time between two turns in full cells, by which `wait_s` may be off.
   double queued = 0;          // Packets in queues at any moment, with those that will be dropped further on.
   double long_queued = 0;     // The part of `queued` that terminals' LongQueues have.
   double held = 0, long_held = 0;  // The same two for the most that outages hold, which are not in `queued`.
