@@ -13,6 +13,7 @@
 | A device takes an address from one that stays up, and then goes down | The gate looked for a successor only while the first owner refused the packet |
 | A device has the IPv6 address of one that is down, but only on `lo` | The gate took it for the successor, but it answers no neighbour solicitation |
 | An address that nobody has, or whose machine has been detached; a device whose port is down | The gate did not look |
+| A device gives up its address and stays up, or the endpoint has a route by a next hop that nobody has | A later check found these. The host now hears of changes of address too, and follows the endpoint's route |
 | A device changes its hardware address 3,000 times in one batch | The kernel's notices overflowed, and catching up did not empty the neighbours' entries |
 
 **Fix.** The gate now starts from the endpoint's own entry for the neighbour, and the bridge's port for that. If they lead to a member that is up, that member decides. Otherwise the packet is handed over, and its row waits for the endpoint's ARP or neighbour discovery (`dataplane/edge/neighbour_search.cc`). With an answer it is `delivered`, at the time of the hand-over. With none it is `eth0_down` if a member that may have the address is down, or else `no_route`.
@@ -30,6 +31,6 @@ Catching up now empties every learned entry. It also comes later. The kernel rep
 
 **Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs three netlink requests a second. Under `nat`, each packet costs one while fewer cables are up than there have been. Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
 
-**What `delivered` does not say.** A member's own kernel can drop a packet, as after its program has removed the address. So can the endpoint's: about one stream in ten lost one packet as a round failed. From our memory of its source, the kernel empties the old round's queue only after it has sent the errors, and so takes a new packet with it. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
+**What `delivered` does not say.** A member's own kernel can drop a packet. So can the endpoint's: about one stream in ten lost one packet as a round failed. From our memory of its source, the kernel empties the old round's queue only after it has sent the errors, and so takes a new packet with it. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
 
-**Tests.** In `tests/system/test_devices.py`, `test_an_address_whose_heir_cannot_be_reached_is_refused` and the five after it. In `test_attach.py`, `test_a_leased_address_behind_a_tap_that_is_down_is_refused` and the two after it.
+**Tests.** In `tests/system/test_devices.py`, `test_an_address_whose_heir_cannot_be_reached_is_refused` and those after it. In `test_attach.py`, `test_a_leased_address_behind_a_tap_that_is_down_is_refused` and the two after it.

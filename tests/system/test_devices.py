@@ -425,6 +425,31 @@ def test_nothing_for_a_lan_that_is_down_goes_round_the_sky(any_user, own):
     assert ends_of_datagrams(skein, run) == ["eth0_down"] * 2
 
 
+@pytest.mark.parametrize("nat", [False, True])
+def test_nothing_is_delivered_to_the_address_that_a_device_has_given_up(skein, nat):
+    run = start(skein, {"a": {"devices": ["tv"], "nat": nat}}, hosts=1)
+    send(skein, "tv", (7000, 7), ["10.0.0.2", "fd00::2"], 1)
+    addresses = ["10.0.0.1", "fd00::1"] if nat else ["10.16.0.2", "fd00::10:2"]
+    for version in "", "-6", "-4":
+        if version:
+            on(skein, "tv", "ip", version, "address", "flush", "eth0")
+        send(skein, "v", (7, 7000), addresses, 1)
+    assert ends_of_datagrams(skein, run) == ["delivered"] * 3 + ["no_route"] * 3
+
+
+def test_a_packet_that_the_endpoint_routes_by_a_member_is_judged_by_that_one(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(
+        skein,
+        "a",
+        "sh",
+        "-ec",
+        "ip route add 10.16.0.70 via 10.16.0.2; ip route add 10.16.0.71 via 10.16.0.72",
+    )
+    send(skein, "v", (7, 7000), ["10.16.0.70", "10.16.0.71"], 1)
+    assert ends_of_datagrams(skein, run) == ["delivered", "no_route"]
+
+
 def test_a_device_whose_port_is_down_gets_nothing(skein):
     run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
     on(skein, "a", "ip", "link", "set", "lan.2", "down")

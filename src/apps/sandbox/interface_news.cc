@@ -9,18 +9,23 @@
 #include "base/errors.hh"
 
 namespace skein {
+namespace {
 
-FileDescriptor listen_for_own_link_changes() {
+FileDescriptor listen_to_groups(uint32_t groups) {
   constexpr std::string_view kAttempt = "watch interfaces";
   FileDescriptor news{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
-  const sockaddr_nl links{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+  const sockaddr_nl links{.nl_family = AF_NETLINK, .nl_groups = groups};
   check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&links), sizeof links), kAttempt);
   return news;
 }
 
+}  // namespace
+
+FileDescriptor listen_for_own_link_changes() { return listen_to_groups(RTMGRP_LINK); }
+
 // The hub knows every station's namespace by its veth, so one socket hears of them all.
 FileDescriptor listen_for_link_changes() {
-  FileDescriptor news = listen_for_own_link_changes();
+  FileDescriptor news = listen_to_groups(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR);
   const int on = 1;
   check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on),
              "watch the endpoints' interfaces");

@@ -9,7 +9,7 @@ namespace skein {
 
 // A netlink socket that hears of changes to the interfaces of the calling thread's namespace.
 FileDescriptor listen_for_own_link_changes();
-// The same for any station's. Call it in the hub.
+// The same for any station's, and for their addresses. Call it in the hub.
 FileDescriptor listen_for_link_changes();
 
 // Tells whether what was learned of the stations' interfaces still holds. The kernel posts a change before

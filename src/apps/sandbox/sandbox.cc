@@ -130,6 +130,7 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   const auto station = static_cast<uint32_t>(devices_listeners_.size());
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
   Router& router = routers_.emplace_back();
+  router.endpoint = asked.endpoint;
   if (asked.devices.empty()) return;
   Channel::Message own = receive_step(*channel_);
   LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};

@@ -92,7 +92,7 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // These ten are for an endpoint's first link. Its cables have had at most so many places, from the
+  // These eleven are for an endpoint's first link. Its cables have had at most so many places, from the
   // first.
   uint32_t count_cable_places(uint32_t station) const noexcept;
   // What the cable at that place on its LAN has reported of the interface at its far end, if there is one.
@@ -100,6 +100,7 @@ class Sandbox {
   std::optional<InterfaceState> interface_of_attached(uint32_t station, uint32_t place) const;
   // The place that a port of its LAN leads to, or 0.
   uint32_t place_at_port(uint32_t station, int port) const noexcept;
+  uint32_t endpoint_of(uint32_t station) const noexcept { return routers_[station].endpoint; }
   size_t count_devices(uint32_t station) const noexcept { return routers_[station].devices.size(); }
   // It counts as down while its port is.
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
@@ -147,6 +148,7 @@ class Sandbox {
   };
 
   struct Router {
+    uint32_t endpoint = 0;
     std::vector<Probe> devices;
     std::vector<int> ports;               // Theirs.
     FileDescriptor sockets, connections;  // Under `asking_router_`.

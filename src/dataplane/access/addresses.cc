@@ -96,6 +96,10 @@ std::optional<LanPlace> lan_place_at(const IpAddress& address) {
   return LanPlace{(number - kFirstLanNumber) / kLanSize, number % kLanSize};
 }
 
+IpAddress address_on_lan(LanPlace place, IpVersion version) {
+  return numbered(kFirstLanNumber + place.endpoint * kLanSize + place.number, version);
+}
+
 bool is_behind_nat(const Network& network, const IpAddress& address) {
   const std::optional<LanPlace> place = lan_place_at(address);
   return place && place->endpoint < network.endpoints() &&

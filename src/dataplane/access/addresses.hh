@@ -23,6 +23,7 @@ IpAddress address_of(const Network& network, NodeId node, IpVersion version);
 NodeId endpoint_at(const Network& network, const IpAddress& address);
 // Nothing unless it is in the range of LANs. Its endpoint may not exist.
 std::optional<LanPlace> lan_place_at(const IpAddress& address);
+IpAddress address_on_lan(LanPlace place, IpVersion version);
 // Whether it is on a LAN behind NAT, and so has no place in the network.
 bool is_behind_nat(const Network& network, const IpAddress& address);
 // The number of the endpoint whose own address this would be. If there is none, one that no endpoint has.

@@ -1,7 +1,5 @@
 #include "dataplane/edge/device_gate.hh"
 
-#include <linux/if_ether.h>
-
 #include <algorithm>
 
 #include "dataplane/access/addresses.hh"
@@ -26,8 +24,18 @@ void DeviceGate::look_at_members() {
   most_cables_ = std::max(
       {most_cables_, cables_up_ + cables_down_, std::min(sandbox_.count_cable_places(station_), 1U)});
   if (cables_up_ < most_cables_) fits_all_ = 0;
-  if (fits_all_ >= ETH_DATA_LEN) first_fragments_.clear();
+  is_renumbered4_ = has_any_lost_its_address(IpVersion::k4);
+  is_renumbered6_ = has_any_lost_its_address(IpVersion::k6);
+  if (fits_all_ >= kMtu && !is_renumbered4_ && !is_renumbered6_) first_fragments_.clear();
   found_until_ = RunTime::min();
+}
+
+bool DeviceGate::has_any_lost_its_address(IpVersion version) const {
+  for (LanPlace place{sandbox_.endpoint_of(station_), LanPlace::kFirstDevice}; is_device(place.number);
+       ++place.number) {
+    if (!device_holds(place.number, address_on_lan(place, version))) return true;
+  }
+  return false;
 }
 
 // A machine behind a cable can leave with no news of it.
@@ -67,7 +75,7 @@ Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {
 }
 
 bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
-  return holds_address(sandbox_, station_, place - LanPlace::kFirstDevice, address);
+  return route_to(sandbox_, station_, place - LanPlace::kFirstDevice, address).kind == RouteTaken::kOwn;
 }
 
 // Whether the member that last answered for the address would not do so now. A device may also answer for one
@@ -87,18 +95,24 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   if (!place) return {};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
-  Verdict verdict = judge_by_neighbours({address, place->number}, bytes, now);
+  Verdict verdict = judge_by_route({address, place->number}, bytes, now);
   if (verdict.refusal == Detail::kNone && !verdict.search) return {};
   return names_device && has_socket_at_destination(sandbox_, station_, *ip) ? Verdict{} : verdict;
 }
 
+DeviceGate::Verdict DeviceGate::judge_by_route(const Receiver& receiver, size_t bytes, RunTime now) {
+  if (found_[receiver.key()]) return {};
+  const RouteTaken route = route_to(sandbox_, station_, {}, receiver.address);
+  if (route.kind == RouteTaken::kNone && !bridge_.is_up) return {Detail::kEth0Down};
+  const std::optional<LanPlace> next = lan_place_at(route.next_hop);
+  if (route.kind != RouteTaken::kOwn && next)
+    return judge_by_neighbours({route.next_hop, next->number}, bytes, now);
+  found_.set(receiver.key());
+  return {};
+}
+
 DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now) {
   if (found_[receiver.key()]) return {};
-  if (holds_address(sandbox_, station_, {}, receiver.address)) {
-    found_.set(receiver.key());
-    return {};
-  }
-  if (!bridge_.is_up && !has_route_to(sandbox_, station_, receiver.address)) return {Detail::kEth0Down};
   Neighbour entry = neighbour_on_lan(sandbox_, station_, receiver.address);
   if (const auto open = searches_.find(receiver.key()); open != searches_.end())
     open->second->hear(entry, now);

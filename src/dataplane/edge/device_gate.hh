@@ -13,8 +13,8 @@ namespace skein {
 // Judges the packets that an endpoint would only pass on to its LAN. One is refused if the member that it is
 // for cannot take it. If the endpoint has yet to find that member, the packet's row waits for the search.
 //
-// While every member can take a packet, one for the endpoint or a device costs a few comparisons. For one
-// thread at a time.
+// While every member can take a packet and every device has its address, one for the endpoint or a device
+// costs a few comparisons. For one thread at a time.
 class DeviceGate {
  public:
   struct Verdict {
@@ -28,7 +28,7 @@ class DeviceGate {
   Verdict judge(std::string_view packet, uint64_t interfaces_version, RunTime now) {
     if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
     // A search must hear that its round has failed, before a packet begins the next.
-    const bool fits = packet.size() <= fits_all_ && searches_.empty();
+    const bool fits = packet.size() <= fits_all_ && searches_.empty() && !is_renumbered(packet);
     const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : fits || !has_nat_;
     return is_sure ? Verdict{} : judge_by_receiver(packet, now);
   }
@@ -49,13 +49,18 @@ class DeviceGate {
   bool is_device(uint32_t place) const {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
+  bool is_renumbered(std::string_view packet) const {
+    return packet[0] >> 4 == 4 ? is_renumbered4_ : is_renumbered6_;
+  }
   void look_at_members();
+  bool has_any_lost_its_address(IpVersion version) const;
   void forget_old_answers(RunTime now);
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
   Detail refusal_at(uint32_t place, size_t bytes) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
+  Verdict judge_by_route(const Receiver& receiver, size_t bytes, RunTime now);
   Verdict judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now);
   Verdict judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes, RunTime now);
 
@@ -65,7 +70,7 @@ class DeviceGate {
   size_t fits_all_ = 0;  // Bytes.
   size_t fits_some_cable_ = 0;
   InterfaceState bridge_;
-  bool has_nat_ = false;
+  bool has_nat_ = false, is_renumbered4_ = false, is_renumbered6_ = false;
   uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
   // Both by Receiver::key(). Those that took any packet, when last asked about, and each one's latest search.
   std::bitset<2 * kLanSize> found_;

@@ -74,15 +74,6 @@ IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSum
   return ip.destination;
 }
 
-unsigned type_of_route(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
-                       const IpAddress& address) {
-  const std::string body =
-      std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
-  const std::string route =
-      sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
-  return route.size() < sizeof(rtmsg) ? unsigned{RTN_UNSPEC} : header_at<rtmsg>(route).rtm_type;
-}
-
 std::string neighbour_named(const IpAddress& address, uint8_t flags) {
   const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_flags = flags};
   return std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
@@ -133,15 +124,20 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
   return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
 }
 
-bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
-                   const IpAddress& address) {
-  const unsigned type = type_of_route(sandbox, station, device, address);
-  return type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
-}
-
-bool has_route_to(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
-  const unsigned type = type_of_route(sandbox, station, {}, address);
-  return type != RTN_UNSPEC && type != RTN_UNREACHABLE;
+RouteTaken route_to(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
+                    const IpAddress& address) {
+  const std::string body =
+      std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
+  const std::string route =
+      sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
+  const unsigned type =
+      route.size() < sizeof(rtmsg) ? unsigned{RTN_UNREACHABLE} : header_at<rtmsg>(route).rtm_type;
+  if (type == RTN_UNREACHABLE) return {RouteTaken::kNone, address};
+  const bool is_own = type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
+  RouteTaken taken{is_own ? RouteTaken::kOwn : RouteTaken::kOther, address};
+  raw_netlink::find(std::string_view{route}.substr(sizeof(rtmsg)), RTA_GATEWAY)
+      .copy(reinterpret_cast<char*>(taken.next_hop.bytes.data()), taken.next_hop.bytes.size());
+  return taken;
 }
 
 Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {

@@ -13,11 +13,16 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
 // Whether a socket waits for it at that very address, as a transparent proxy's does at a device's.
 bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
 
-// Whether that device, or else the station itself, now takes the address for its own, or for a broadcast.
-bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
-                   const IpAddress& address);
+// What that device, or else the station itself, now does with a packet for the address.
+struct RouteTaken {
+  enum Kind : uint8_t { kNone, kOwn, kOther };  // A broadcast is its own too.
 
-bool has_route_to(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
+  Kind kind = kNone;
+  IpAddress next_hop;
+};
+
+RouteTaken route_to(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
+                    const IpAddress& address);
 
 // The station's entry for an address on its LAN.
 struct Neighbour {
