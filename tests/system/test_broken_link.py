@@ -1,6 +1,7 @@
 """Two hosts cannot reach each other, and others can reach both."""
 
 import re
+import signal
 import time
 
 import pytest
@@ -110,3 +111,17 @@ def test_a_link_that_drops_only_large_packets_goes_by_a_relay(skein, machines, s
     result = run.result(timeout=60)
     real = result.summary["real"]
     assert not result.lost_hosts and real["delivered"] == real["offered"] > 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("others, copies", [(["h1", "h2"], 2), (["client"], 3)], ids=["hosts", "client"])
+def test_a_run_is_saved_though_one_host_passes_no_full_size_packet(skein, machines, others, copies):
+    cluster = machines(3)
+    cluster.start()
+    run = skein.start_run(scenario(duration="600 s"), *cluster.options, "--hosts", 3, "--sync", "exact")
+    skein.wait_for_run_time(run, 0.5, *cluster.options)
+    cluster.network.drop_over(["h0"], others, 1300)
+    cluster.network.drop_over(others, ["h0"], 1300)
+    run.signal(signal.SIGINT)
+    run.result(None, timeout=180)
+    assert re.search(f"^saved: .*, {copies} copies", run.stdout, re.MULTILINE), str(run)

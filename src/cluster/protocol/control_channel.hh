@@ -19,6 +19,7 @@ class ControlChannel {
   explicit ControlChannel(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
 
   const std::string& peer() const { return connection_->peer(); }
+  uint64_t bytes_received() { return connection_->bytes_received(); }
   void shut_down() noexcept { connection_->shut_down(); }
 
   // `patience` is for each few megabytes.

@@ -9,13 +9,20 @@
 #include "cluster/transport/version_refusal.hh"
 
 namespace skein {
+namespace {
+
+// One save makes many calls, and each would wait anew.
+constexpr Nanos kDoubtedFor = std::chrono::minutes{2}, kShunnedFor = std::chrono::seconds{5};
+
+}  // namespace
 
 StorePeers::StorePeers(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler)
     : store_(store),
       network_(std::move(network)),
       scheduler_(scheduler),
       self_(network_->self()),
-      was_down_(network_->hosts().size()) {}
+      was_down_(network_->hosts().size()),
+      links_(was_down_.size()) {}
 
 std::vector<HostId> StorePeers::ranking_for(std::string_view run) const {
   const uint64_t run_key = XXH3_64bits(run.data(), run.size());
@@ -33,12 +40,28 @@ std::vector<HostId> StorePeers::in_order_for(std::string_view run) const {
   return peers;
 }
 
+std::unique_ptr<MessageChannel> StorePeers::dial(HostId peer) {
+  Link& link = links_[index_of(peer)];
+  const auto lossy = [&] {
+    return WireError(name_of(peer) + " answers, but the network to it loses too many packets");
+  };
+  if (scheduler_.now() < link.shunned_until.load()) throw lossy();
+  std::unique_ptr<MessageChannel> channel = network_->dial(peer, kHostSilence);
+  try {
+    if (scheduler_.now() < link.doubted_until.load()) Transfer{store_, *channel}.try_link();
+  } catch (const WireError&) {
+    link.shunned_until = scheduler_.now() + kShunnedFor;
+    throw lossy();
+  }
+  return channel;
+}
+
 Visit StorePeers::visit(HostId peer, const Work& work) {
   Visit result{.peer = peer};
   for (int attempt = 0; attempt < 2; ++attempt) {
     result = {.peer = peer};
     try {
-      const std::unique_ptr<MessageChannel> channel = network_->dial(peer, kHostSilence);
+      const std::unique_ptr<MessageChannel> channel = dial(peer);
       Transfer transfer{store_, *channel};
       result.up = true;
       work(peer, transfer);
@@ -47,7 +70,10 @@ Visit StorePeers::visit(HostId peer, const Work& work) {
       result = {peer, !is_of_other_version(refusal.what()), refusal.what()};
     } catch (const WireError& error) {
       result.problem = result.up ? name_of(peer) + ": " + error.what() : error.what();
-      if (result.up) continue;
+      if (result.up) {
+        links_[index_of(peer)].doubted_until = scheduler_.now() + kDoubtedFor;
+        continue;
+      }
     } catch (const std::runtime_error& error) {
       result.problem = name_of(peer) + ": " + error.what();
     }

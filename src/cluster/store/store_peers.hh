@@ -37,7 +37,8 @@ class StorePeers {
   // The peers in that order, except that those that did not answer last time come last.
   std::vector<HostId> in_order_for(std::string_view run) const;
 
-  // The work is done again if the connection breaks, which shows whether the peer is still up.
+  // The work is done again if the connection breaks, which shows whether the peer is still up. A link may
+  // pass calls but no objects, so for a while after that it is tried before any work.
   Visit visit(HostId peer, const Work& work);
   std::vector<Visit> visit_together(const std::vector<HostId>& peers, const Work& work);
   // Keeps their order, and adds to `problems` why each of the others is not.
@@ -45,11 +46,20 @@ class StorePeers {
   bool was_down(HostId peer) const { return was_down_[index_of(peer)]; }
 
  private:
+  // By the scheduler's clock.
+  struct Link {
+    std::atomic<Nanos> doubted_until{Nanos::min()}, shunned_until{Nanos::min()};
+  };
+
+  // Throws WireError if the link is doubted, and has failed its trial now or just before.
+  std::unique_ptr<MessageChannel> dial(HostId peer);
+
   Store& store_;
   const std::unique_ptr<StoreNetwork> network_;
   Scheduler& scheduler_;
   const HostId self_;
   std::vector<std::atomic<bool>> was_down_;
+  std::vector<Link> links_;
 };
 
 }  // namespace skein

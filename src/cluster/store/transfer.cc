@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <system_error>
+#include <utility>
 
 #include "cluster/store/object_file.hh"
 #include "cluster/transport/codec.hh"
@@ -35,7 +36,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kWithdrawn) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kEcho) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -100,6 +101,15 @@ StoreMessage Transfer::receive(Kind one, Kind other) {
 
 void Transfer::allow_for(uint64_t bytes) {
   patience_ = 10s + std::chrono::seconds{std::min<uint64_t>(bytes / kSlowDiskRate, 3600)};
+}
+
+void Transfer::try_link() {
+  constexpr size_t kBytes = 32 << 10;
+  const Nanos usual = std::exchange(patience_, kHostSilence);
+  send({.kind = Kind::kEcho, .text = std::string(kBytes, ' ')});
+  receive(Kind::kEcho, Kind::kEcho);
+  receive(Kind::kDone, Kind::kDone);
+  patience_ = usual;
 }
 
 Inventory Transfer::list(std::string_view run, Kind request) {
@@ -259,6 +269,7 @@ void Transfer::accept(const StoreMessage& offer) {
 }
 
 void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
+  if (request.kind == Kind::kEcho) return send(request);
   if (request.kind == Kind::kGet) return send_object(request.info.key);
   if (request.kind == Kind::kCloseMirrors) return attendance.open_mirrors().close(std::string(request.text));
   if (request.kind == Kind::kOffer) return accept(request);

@@ -38,6 +38,7 @@ struct StoreMessage {
     kNotedDisks,
     kDisk,
     kWithdrawn,
+    kEcho,  // Answered with itself, then kDone.
   };
 
   Kind kind = Kind::kDone;
@@ -79,6 +80,8 @@ class Transfer {
  public:
   Transfer(Store& store, MessageChannel& channel) : store_(store), channel_(channel) {}
 
+  // Throws WireError unless the link carries many full-size packets each way, as promptly as a call.
+  void try_link();
   Inventory list(std::string_view run, StoreMessage::Kind request);
   // Returns when the other end has the object synced.
   void give(const ObjectInfo& info, uint64_t spare = 0);

@@ -49,6 +49,7 @@ class ByteStream {
   bool flush();
   // Returns 0 when nothing more has arrived.
   size_t receive(std::span<char> into);
+  uint64_t received() const { return received_; }
   void shut_down() noexcept;
 
   // Takes the socket of a stream that has nothing under way. Both ends must add sockets in the same order.

@@ -36,6 +36,11 @@ void Connection::outlive_resets() {
   stream_->records().outlive_resets();
 }
 
+uint64_t Connection::bytes_received() {
+  const std::lock_guard lock{mutex_};
+  return stream_->records().received();
+}
+
 void Connection::shut_down() noexcept {
   const std::lock_guard lock{mutex_};
   stream_->records().shut_down();

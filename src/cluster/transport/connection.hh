@@ -38,6 +38,9 @@ class Connection {
   // As receive, but the deadline's passing is no failure.
   std::optional<std::string> try_receive(Deadline deadline);
 
+  // It grows while a long message arrives.
+  uint64_t bytes_received();
+
   // Makes every call fail, those now waiting too. Any thread may call it.
   void shut_down() noexcept;
 

@@ -49,6 +49,7 @@ std::string encode(const Greeting& greeting) {
   fields.number(greeting.service).text(greeting.run).number(greeting.stream);
   if (greeting.service == Service::kMesh)
     fields.number(greeting.call).text(greeting.onward).flag(greeting.is_relayed).text(greeting.padding());
+  if (greeting.service != Service::kMesh && greeting.is_padded) fields.text(greeting.padding());
   for (const std::string& name : greeting.silent) fields.text(name);
   return fields.take();
 }
@@ -72,6 +73,11 @@ Greeting decode_greeting(std::string_view message) {
     greeting.onward = fields.text();
     greeting.is_relayed = fields.flag();
     greeting.is_padded = !fields.text().empty();
+  }
+  if (greeting.service != Service::kMesh && !fields.rest().empty()) {
+    // No host's name has a space.
+    greeting.is_padded = FieldReader{fields.rest()}.text().starts_with(' ');
+    if (greeting.is_padded) fields.text();
   }
   while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
     greeting.silent.emplace_back(fields.text());

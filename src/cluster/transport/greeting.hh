@@ -37,7 +37,7 @@ struct Greeting {
   std::vector<std::string> silent;  // For kControl: hosts for which the caller has already waited in vain.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;
-  // For kMesh. The call must pass full-size packets both ways, which a path that has lost some of its MTU may
+  // The call must pass full-size packets both ways, which a path that has lost some of its MTU may
   // drop in silence.
   bool is_padded = false;
 

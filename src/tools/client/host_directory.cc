@@ -14,14 +14,14 @@ HostDirectory::HostDirectory(Cluster cluster)
     : cluster_(std::move(cluster)),
       dialer_(std::make_shared<Dialer>(Credentials{cluster_.credentials, kClientName})) {}
 
-std::unique_ptr<ControlChannel> HostDirectory::connect(size_t host, Nanos patience) const {
-  const Greeting greeting{.silent = names_looked_out_for()};
+std::unique_ptr<ControlChannel> HostDirectory::connect(size_t host, Nanos patience, bool is_padded) const {
+  const Greeting greeting{.silent = names_looked_out_for(), .is_padded = is_padded};
   return std::make_unique<ControlChannel>(dialer_->dial(cluster_.hosts[host], greeting, after(patience)));
 }
 
-Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run) const {
+Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run, bool is_padded) const {
   try {
-    return {.status = connect(host, patience)->ask<Status>(AskStatus{run}, patience)};
+    return {.status = connect(host, patience, is_padded)->ask<Status>(AskStatus{run}, patience)};
   } catch (const Refused& error) {
     return {.trouble = error.what(), .refused = true};
   } catch (const NobodyListens& error) {
@@ -72,17 +72,21 @@ std::string HostDirectory::names_of(const std::vector<size_t>& hosts) const {
 }
 
 ControlMessage HostDirectory::receive_while_alive(ControlChannel& host, OnStall on_stall) const {
-  return receive_while(host, [&](const Reply& reply, Nanos /*silence*/) {
-    return reply.is_stalled && on_stall == OnStall::kWait;
-  });
+  const bool waits = on_stall == OnStall::kWait;
+  return receive_while(
+      host, [&](const Reply& reply, Nanos /*silence*/) { return reply.is_stalled && waits; }, !waits);
 }
 
+// A way that drops full-size packets passes an idle host's status, but would never pass the answer.
 ControlMessage HostDirectory::receive_while(
-    ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting) const {
+    ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting,
+    bool tries_the_way) const {
   for (Deadline silent_since = Deadline::max();;) {
+    const uint64_t before = host.bytes_received();
     if (std::optional<ControlMessage> message = host.try_receive(kHostSilence)) return std::move(*message);
     const Deadline asked = after(Nanos{0});
-    const Reply reply = ask(index_of(cluster_.find(host.peer())), 2 * kAnswerWithin);
+    const bool is_padded = tries_the_way && host.bytes_received() == before;
+    const Reply reply = ask(index_of(cluster_.find(host.peer())), 2 * kAnswerWithin, {}, is_padded);
     silent_since = reply.status ? Deadline::max() : std::min(silent_since, asked);
     if (!reply.status && !is_worth_waiting(reply, reply.time - silent_since)) throw WireError(reply.trouble);
   }

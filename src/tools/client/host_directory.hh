@@ -39,9 +39,11 @@ class HostDirectory {
   const Cluster& cluster() const { return cluster_; }
   size_t size() const { return cluster_.hosts.size(); }
 
-  std::unique_ptr<ControlChannel> connect(size_t host, Nanos patience = kAnswerWithin) const;
+  std::unique_ptr<ControlChannel> connect(size_t host, Nanos patience = kAnswerWithin,
+                                          bool is_padded = false) const;
   // A host that has finished `run` gives its last word on that one.
-  Reply ask(size_t host, Nanos patience = kAnswerWithin, const std::string& run = {}) const;
+  Reply ask(size_t host, Nanos patience = kAnswerWithin, const std::string& run = {},
+            bool is_padded = false) const;
   // Asks all at once.
   std::vector<Reply> survey(Nanos patience = kAnswerWithin, const std::string& run = {}) const;
   // The same. But until a host that was silent answers again, this process does not wait for it any more, and
@@ -55,9 +57,11 @@ class HostDirectory {
   // A host that is working on an answer, such as the merge of a long run, still answers other questions.
   // These wait for as long as it does, or with kWait for as long as its machine takes calls for it.
   ControlMessage receive_while_alive(ControlChannel& host, OnStall on_stall = OnStall::kGiveUp) const;
-  // Or for as long as `is_worth_waiting` says so of each failure to answer.
-  ControlMessage receive_while(
-      ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting) const;
+  // Or for as long as `is_worth_waiting` says so of each failure to answer. With `tries_the_way`, the
+  // questions need full-size packets.
+  ControlMessage receive_while(ControlChannel& host,
+                               const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting,
+                               bool tries_the_way = false) const;
   template <typename Answer>
   Answer ask_patiently(ControlChannel& host, const ControlMessage& request,
                        OnStall on_stall = OnStall::kGiveUp) const {
