@@ -14,7 +14,7 @@ Routing flows whole was not enough. Shares still parted them in the order of the
 |---|---|---|
 | Before | 4 | 24% |
 | Routed whole | 4 | 23% |
-| And kept to their paths | 1 | 4% |
+| And kept to their paths | 1 | 4%, and 9% with [room for new flows](balancer-sends-new-flows-one-way.md) |
 
 **What is left.** It moves one flow at a time, so it can miss a packing that needs two to change places.
 

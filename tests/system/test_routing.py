@@ -426,6 +426,38 @@ def test_the_balancer_gives_each_large_flow_a_way_with_room_for_it(skein, seed, 
     assert skein("replay", result.folder, "--json").json()["identical"]
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_the_balancer_overloads_no_link_with_the_few_flows_of_load_along_a_path(skein, seed):
+    settings = scenario(
+        seed=seed,
+        duration="2 s",
+        time={"dilation": 0},
+        shells=[{"name": "r", "altitude": "2000 km", "inclination": 53, "planes": 12, "per_plane": 12}],
+        isl={"rate": "10 Mbit/s", "queue": "50 ms"},
+        gateway={"rate": "100 Mbit/s"},
+        gateways=[{"name": "g", "lat": -30, "lon": -23}],
+        endpoints=[{"name": "e", "lat": -23, "lon": -31}, {"name": "v", "gateway": "g"}],
+        traffic=[{"along": ["e", "v"], "busy": "95 %"}],
+        routing={"balance": True},
+    )
+    counts = skein.run(settings, "--offline").summary["synthetic"]
+    assert counts["queue_full"] < counts["offered"] / 200
+
+
+def test_the_balancer_leaves_room_on_every_way_for_flows_that_follow_others(ring):
+    """40 flows at a time make 16 Mbit/s, and each lasts for three periods. One more is slow and lasts."""
+    ring.settings |= {"duration": "2 s", "isl": {"rate": "10 Mbit/s"}, "record": {}}
+    ring.settings["endpoints"] = [{"name": "e", "satellite": "r/0/0"}, {"name": "b", "satellite": "r/0/4"}]
+    ring.route(balance=True, period="100 ms")
+    packets = stream("e", "b", 100 * MS, 2000 * MS, bytes=100)
+    for flow in range(40):
+        for number, start in enumerate(range(-flow * 7_400_000, 2000 * MS, 300 * MS)):
+            first, end = start if start > 0 else flow * 625_000, min(start + 300 * MS, 2000 * MS)
+            packets += stream("e", "b", 25 * MS, end, first, src_port=1000 + 40 * number + flow)
+    late = [row["fate"] for row in ring.send(packets).packets if row["sent_ns"] > 800 * MS]
+    assert late.count("delivered") > 0.95 * len(late)
+
+
 @pytest.mark.parametrize("split", ["flow", "packet"])
 @pytest.mark.parametrize("busy", [60, 120])
 def test_ties_do_not_thin_load_along_a_balanced_path(ring, split, busy):

@@ -66,7 +66,7 @@ void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, P
       const SplitKey key = needs_keys ? keys.of(*young[at])() : SplitKey{};
       ends[at] = {
           young[at]->is_real() ? pools.real[buffer].entry.from : demand.flow(pools.buffers[buffer].flow).from,
-          young[at]->to(), key.takes_likeliest ? 0 : key.flow, key.takes_likeliest};
+          young[at]->to(), key.flow, key.takes_likeliest};
       flow_bytes_.prefetch_slot(ends[at]);
     }
     for (size_t at = 0; at < count; ++at) flow_bytes_.prefetch_item(ends[at]);

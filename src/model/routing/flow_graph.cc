@@ -72,12 +72,11 @@ struct Passing {
   std::vector<const Commodity::LargeFlow*> large;
 };
 
-// What takes the likeliest tie is many flows, and the balancer's rows split those.
 std::map<uint32_t, Passing> at_sources(const Commodity& commodity) {
   std::map<uint32_t, Passing> passing;
   for (const Commodity::Source& source : commodity.sources) passing[source.router].rest_bps = source.bps;
   for (const Commodity::LargeFlow& flow : commodity.large_flows) {
-    if (flow.key.takes_likeliest) continue;
+    if (flow.is_many) continue;
     Passing& own = passing[flow.source.router];
     own.rest_bps = std::max(0.0, own.rest_bps - flow.source.bps);
     own.large.push_back(&flow);
@@ -122,10 +121,12 @@ void make_way(const Pin& pin, std::vector<Way>& ways) {
   ways.insert(ways.erase(first, last), {before, {pin.arc, to}});
 }
 
-// A large flow takes the arc of its own path, if that still has room for it. The others share what is left.
+// A large flow takes the arc of its own path, if that still has room for it. The other draws share what is
+// left, and a little of its room, for any flow that follows it.
 std::vector<Way> deal_out(const Passing& passing, const Arcs& arcs, const FlowGraph::OwnPaths& paths,
                           const auto& draw_of) {
-  Arcs left = arcs;
+  constexpr double kLeastTurnover = 0.05;
+  Arcs left = arcs, turnover;
   std::vector<Pin> pins;
   std::vector<DrawnFlow> drawn;
   for (const Commodity::LargeFlow* flow : passing.large) {
@@ -137,12 +138,17 @@ std::vector<Way> deal_out(const Passing& passing, const Arcs& arcs, const FlowGr
       drawn.push_back({draw_of(flow), flow->source.bps});
     } else {
       left[step->arc] -= step->bps;
+      turnover[step->arc] += step->bps * kLeastTurnover;
       pins.push_back({draw_of(flow) / double{UINT32_MAX}, step->arc});
     }
   }
-  std::erase_if(left, [](const auto& arc) { return arc.second == 0; });
+  double rest_bps = passing.rest_bps;
+  for (const auto& [arc, bps] : turnover) {
+    left[arc] += bps;
+    rest_bps += bps;
+  }
   std::ranges::stable_sort(drawn, {}, &DrawnFlow::draw);
-  std::vector<Way> ways = ways_for(left.empty() ? arcs : left, drawn, passing.rest_bps);
+  std::vector<Way> ways = ways_for(left, drawn, rest_bps);
   for (const Pin& pin : pins) make_way(pin, ways);
   return ways;
 }
@@ -272,8 +278,8 @@ Spread FlowGraph::follow(const Commodity& commodity, const Slot& routed) {
          spread_over_routes(network_, routed, std::move(from), commodity.destination, how))
       spread.push_back({link == kNoSuchLink ? links_ + index_of(router) : link, std::ceil(bps)});
   };
-  for (const auto& [source, key] : commodity.large_flows) {
-    add({{NodeId{source.router}, source.bps}}, {key});
+  for (const auto& [source, key, is_many] : commodity.large_flows) {
+    add({{NodeId{source.router}, source.bps}}, {.flow = key, .is_many = is_many});
     if ((starts[NodeId{source.router}] -= source.bps) < 1) starts.erase(NodeId{source.router});
   }
   add(std::move(starts), {});

@@ -19,6 +19,7 @@ struct Commodity {
   struct LargeFlow {
     Source source;
     SplitKey key;
+    bool is_many = false;  // All the small flows that take the likeliest tie. The balancer's rows split them.
   };
   struct Exit {
     uint32_t router = 0;
@@ -30,6 +31,7 @@ struct Commodity {
   std::vector<Exit> exits;  // That router, or the PoP's gateways.
   double bps = 0;
   std::vector<LargeFlow> large_flows;
+  bool has_turnover = false;  // Those come and go, so shares serve it better than a path for each.
 };
 
 // Some of a commodity's traffic, as it lies on the arcs. An arc may come more than once.

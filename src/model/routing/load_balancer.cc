@@ -16,6 +16,8 @@ constexpr int kCalmPeriods = 4;
 // change.
 constexpr double kSlice = 0.02;
 constexpr double kMostSlices = 64;
+// A destination's flows come and go if new ones make more than this share of its traffic in a period.
+constexpr double kTurnover = 0.05;
 constexpr int kRounds = 4;
 // For finding where traffic lies, and again for moving it: about 0.1 s. It is a count, so that no answer
 // depends on a clock.
@@ -83,8 +85,21 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
     if (own.sources.empty() || own.sources.back().router != router) own.sources.push_back({router});
     own.sources.back().bps += bps;
     own.bps += bps;
-    if (!scenario.routing.splits_by_packet && (bps >= large_bps || flow.key.takes_likeliest))
-      own.large_flows.push_back({{router, bps}, flow.key});
+    if (scenario.routing.splits_by_packet) continue;
+    std::vector<Commodity::LargeFlow>& large = own.large_flows;
+    if (bps >= large_bps) {
+      large.push_back({{router, bps}, flow.key});
+    } else if (flow.key.takes_likeliest) {
+      const auto is_its = [&](const Commodity::LargeFlow& one) {
+        return one.is_many && one.source.router == router;
+      };
+      const auto many = std::ranges::find_if(large, is_its);
+      if (many == large.end()) {
+        large.push_back({{router, bps}, flow.key, true});
+      } else {
+        many->source.bps += bps;
+      }
+    }
   }
   std::ranges::stable_sort(all, std::greater{}, &Commodity::bps);
   return all;
@@ -161,9 +176,11 @@ class Rerouter {
     const Commodity::LargeFlow* flow = nullptr;  // If it is one.
   };
 
-  // A flow cannot be split, so one that is larger than a slice moves whole. The largest come first.
+  // A flow cannot be split, so one that is larger than a slice moves whole. Where flows come and go, it must
+  // also be nearly all the traffic. The largest come first.
   std::vector<Part> parts_of(const Commodity& whole) const {
-    const double slice_bps = std::max(slice_bps_, whole.bps / kMostSlices);
+    const double least_bps =
+        std::max(slice_bps_, whole.has_turnover ? whole.bps - slice_bps_ : whole.bps / kMostSlices);
     const Commodity none{.destination = whole.destination, .exits = whole.exits};
     std::vector<Part> parts;
     Commodity rest = none;
@@ -171,7 +188,7 @@ class Rerouter {
     rest.bps = whole.bps;
     for (const Commodity::LargeFlow& flow : whole.large_flows) {
       const Commodity::Source& source = flow.source;
-      if (flow.key.takes_likeliest || source.bps <= slice_bps) continue;
+      if (flow.is_many || source.bps <= least_bps) continue;
       Commodity& own = parts.emplace_back(Part{none, std::vector<Spread>(1), &flow}).traffic;
       own.sources = {source};
       rest.bps -= own.bps = source.bps;
@@ -182,7 +199,7 @@ class Rerouter {
     if (!parts.empty())
       std::erase_if(rest.sources, [](const Commodity::Source& source) { return source.bps < 1; });
     if (rest.sources.empty()) return parts;
-    const double count = std::clamp(std::ceil(rest.bps / slice_bps), 1.0, kMostSlices);
+    const double count = std::clamp(std::ceil(rest.bps / slice_bps_), 1.0, kMostSlices);
     parts.push_back({std::move(rest), std::vector<Spread>(static_cast<size_t>(count))});
     return parts;
   }
@@ -229,10 +246,19 @@ std::optional<ControllerAnswer> LoadBalancer::answer(const NetworkView& view) {
     const auto bits = static_cast<double>(8 * (load.tally.bytes + load.tally.dropped_bytes));
     return load.rate_bps == 0 || bits < kCalm * static_cast<double>(load.rate_bps) * to_seconds(view.span);
   };
+  const std::set<uint64_t> flows_before = std::exchange(large_flows_, {});
   if (in_force.empty() && std::ranges::all_of(view.loads, is_calm)) return ControllerAnswer{};
 
   FlowGraph graph{network_, view.ahead};
   std::vector<Commodity> commodities = commodities_of(network_, view);
+  for (Commodity& commodity : commodities) {
+    double new_bps = 0;
+    for (const Commodity::LargeFlow& flow : commodity.large_flows) {
+      if (!flow.is_many && !flows_before.contains(flow.key.flow)) new_bps += flow.source.bps;
+      large_flows_.insert(flow.key.flow);
+    }
+    commodity.has_turnover = !flows_before.empty() && new_bps > kTurnover * commodity.bps;
+  }
   const auto [shortest, present] = spreads_of(graph, routes_, *view.ahead.slot, commodities);
   const uint64_t rules = view.epoch.slot->rules.digest();
   const bool has_steady_routes = std::exchange(last_rules_, rules) == rules;

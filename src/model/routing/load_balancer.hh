@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "model/routing/chosen_routes.hh"
 #include "model/routing/controller.hh"
 
@@ -21,9 +23,10 @@ class LoadBalancer final : public Controller {
  private:
   const Network& network_;
   ChosenRoutes routes_{network_};
-  int calm_periods_ = 0;      // In a row, in which shortest paths would have done.
-  uint32_t planned_for_ = 0;  // A Slot::stretch_number.
-  uint64_t last_rules_ = 0;   // Their digest, in the last view that was not calm.
+  int calm_periods_ = 0;            // In a row, in which shortest paths would have done.
+  uint32_t planned_for_ = 0;        // A Slot::stretch_number.
+  uint64_t last_rules_ = 0;         // Their digest, in the last view that was not calm.
+  std::set<uint64_t> large_flows_;  // Their keys, in the last view.
 };
 
 }  // namespace skein

@@ -16,7 +16,7 @@ void each_port(const Network& network, const RouteTable& routes, NodeId router, 
   const auto take_drawn = [&] { take(forks->choose(router, column, [&] { return how.flow.value(); }), 1.0); };
   if (const Forks::Branch* branch =
           forks == nullptr || !how.heeds_rows ? nullptr : forks->find(router, column)) {
-    if (how.flow && !how.flow->takes_likeliest) return take_drawn();
+    if (how.flow && !(how.flow->takes_likeliest && how.is_many)) return take_drawn();
     for (uint32_t drawn = 0; drawn < UINT32_MAX; drawn = branch++->greatest_draw)
       take(branch->port, (branch->greatest_draw - drawn) / double{UINT32_MAX});
     return;

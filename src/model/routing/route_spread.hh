@@ -17,6 +17,7 @@ struct RoutedShare {
 struct Spreading {
   std::optional<SplitKey> flow;  // If it is all one flow, which takes only the way that it draws.
   bool heeds_rows = true;        // Or else ties come before next hops.
+  bool is_many = true;  // A `flow` that takes the likeliest tie stands for many, which next hops split.
 };
 
 // Where a slot's routes take the traffic for `to` that starts at some routers, if each fork gets its due
