@@ -248,6 +248,7 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Changed tests, checked independently](changed-tests-of-0.5.1.md)
 - [Changed tests and arguments since 004af504, checked independently](changed-tests-since-004af504.md)
 - [Changed tests and arguments since 7c64d223, checked independently](changed-tests-since-7c64d223.md)
+- [Changed tests since f127570a, file by file](changed-tests-since-f127570a.md)
 - [Independent checks on the way to 0.5.1](checks-of-0.5.1.md)
 - [Copies by disk](copies-by-disk.md)
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes-of-0.5.1.md)
@@ -256,3 +257,4 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Mirrors of one instant](mirrors-of-one-instant.md)
 - [Scenario format 8 has refusals, and no rules](scenario-format-8.md)
 - [Superseded mirrors](superseded-mirrors.md)
+- [Whose removal a tombstone is](whose-removal.md)

@@ -6,19 +6,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [Two holders that died in a one-host run can write another result for it](two-stale-holders-write-another-result.md)
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
-- [Some packets that nobody on a LAN receives are `delivered`](delivered-to-nobody-on-a-lan.md)
-- [A host that is started by hand brings another cluster's removals](hand-started-host-brings-its-removals.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
-- [A table whose every row has an unquoted comma is misread](every-row-shifted-is-misread.md)
-- [A traced link's queue depends on the run's `duration`](traced-queue-depends-on-duration.md)
-- [A variable that fills only an overridden setting can be varied](idle-variable-can-be-varied.md)
+- [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
 - [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
 - [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
-- [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
-- [A host that has given all its work away can still stop the run](relieved-host-stops-the-run.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
@@ -97,18 +90,28 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Tunnelled TCP from an attached interface vanished](attach-loses-tunnelled-tcp.md)
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
 - [An attached container lost its routes for good](attached-container-loses-routes.md)
+- [Packets too long for an attached interface with an MTU under 1280 were `delivered`](attached-mtu-under-1280-delivers-to-nobody.md)
 - [The lower MTU of an attached tap was ignored](attached-taps-mtu-is-ignored.md)
 - [An attached wire's low MTU made the run `degraded`](attached-wire-mtu-degrades-run.md)
+- [The balancer missed large flows on links that a table or an event had slowed](balancer-blind-on-slowed-links.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
+- [Large flows from several satellites met again on one link](balancer-lets-large-flows-meet.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
+- [The balancer overloaded idle links with `along` load](balancer-overloads-links-with-along-load.md)
+- [The balancer sent all new flows one way](balancer-sends-new-flows-one-way.md)
 - [The balancer took large flows to split evenly among ties](balancer-takes-ties-as-even.md)
+- [A host that passed no full-size packet hung the save](black-holed-host-hangs-the-save.md)
 - [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
 - [A default that a cell's neighbours inherit was refused](cell-neighbours-default-refused.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
+- [`skein check` nearly doubled the loss to outages between two terminals](check-counts-shared-outages-twice.md)
+- [`skein check` dropped the same excess at a bottleneck and again at a cell](check-drops-twice-before-a-cell.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
 - [`skein check` left out some delays, and guessed at splits](check-leaves-out-delays-and-splits.md)
 - [`check` measured too little memory](check-memory-lacks-the-recorder.md)
+- [`skein check` misjudged a full cell's uplink with loss or held outages](check-misjudges-a-full-uplink-cell.md)
+- [`skein check` misjudged the delay of a full `fair` cell with many members](check-misjudges-turns-in-a-cell.md)
 - [`skein check` missed events within a slot](check-misses-events-within-a-slot.md)
 - [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
 - [The client gave up on hosts that stalled in the set-up](client-gives-up-in-a-stalled-set-up.md)
@@ -133,6 +136,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
 - [Packets for an attached machine that was down were `delivered`](delivered-to-an-attached-machine-that-is-down.md)
+- [Some packets that nobody on a LAN received were `delivered`](delivered-to-nobody-on-a-lan.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
@@ -146,6 +150,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A host with a full disk left the file without handing over its last packets](dropped-full-host-keeps-last-packets.md)
 - [A host that was dropped out of reach gave an earlier run as `last`](dropped-host-gives-an-earlier-last.md)
 - [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
+- [A power cut in a run's first second, with one lost disk, left no result](early-power-cut-and-lost-disk-leave-no-result.md)
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
 - [An empty table of links gave no warning](empty-link-table-accepted.md)
@@ -160,6 +165,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An `error` after a warning was missed](error-after-a-line-that-is-no-json.md)
 - [An `error` that was appended to a cut line was missed](error-after-unclosed-bracket-missed.md)
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
+- [A table whose every row has an unquoted comma is misread](every-row-shifted-is-misread.md)
 - [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
 - [`exec` waited for a host that the run had lost](exec-waits-for-a-lost-host.md)
 - [`exec` waited 30 s in silence](exec-waits-in-silence.md)
@@ -174,6 +180,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A failed row was missed if its only number followed a `#`](failure-row-starting-with-hash-missed.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [A recording that was finished and renamed yielded to a new mirror's beginning](finished-recording-lost-to-remade-mirror.md)
 - [One firewalled stream lost a host](firewalled-stream-loses-a-host.md)
 - [A log's first unanswered pings made no outage beside a rate](first-unanswered-pings-beside-a-rate-vanish.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
@@ -191,6 +198,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
 - [A test's guest booted without its modules now and then](guest-boots-without-its-modules.md)
 - [A half-made mirror kept the only whole checkpoint out of the result](half-made-mirror-outranks-a-whole-one.md)
+- [A host that is started by hand brings another cluster's removals](hand-started-host-brings-its-removals.md)
 - [A change that was asked for in a stall held in the past](handover-in-stall-holds-in-the-past.md)
 - [A hole in a log without dates hid an outage](hole-in-undated-log-hides-outage.md)
 - [The loss of a host made the others abort](host-loss-crashes-survivors-long-uplink.md)
@@ -206,7 +214,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
 - [A run with idle devices was now and then `degraded`](idle-devices-degrade-the-run.md)
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
+- [A variable that fills only an overridden setting can be varied](idle-variable-can-be-varied.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
+- [Lost segments were miscounted if the interface had an ingress queue](joined-frames-uncounted-beside-an-ingress-queue.md)
 - [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
 - [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
@@ -218,6 +228,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A server's last notice was missing after a cut](last-notice-missing-after-a-partial-cut.md)
 - [On a cluster, `last` still passed over a run whose disk had turned read-only](last-passes-over-unsealed-run-on-a-cluster.md)
 - [`last` passed over a run whose disk had turned read-only](last-skips-run-on-read-only-disk.md)
+- [Late packets were recorded as on time in a long drain](late-packets-on-time-in-a-long-drain.md)
 - [A late view was listed again after a host's loss](late-view-listed-again-after-loss.md)
 - [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
@@ -245,12 +256,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A log of pings that lost none got outages](lossless-ping-log-gets-outages.md)
 - [A log of pings that lacked 40% of its rows lost nothing](lossy-ping-log-loses-nothing.md)
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
+- [A controller that died with its host had no entry in `apps`](lost-controller-missing-from-apps.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
 - [A link that dropped only large packets hung the run's end](lost-large-packets-hang-the-end.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
 - [The report's map clipped long names](map-clips-long-names.md)
+- [Two logs that were merged by time became outages](merged-logs-become-outages.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
 - [A mirror deleted the files of a folder that could no longer be entered](mirror-forgets-an-unreadable-folder.md)
 - [A mirror missed a change in place to a long file](mirror-misses-a-change-in-a-long-file.md)
@@ -276,6 +289,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Nothing was taken over if the host that stayed was down](no-takeover-if-staying-host-was-down.md)
 - [`nodes.csv` counted a rerouted packet twice](nodes-count-a-rerouted-packet-twice.md)
 - [A lost endpoint's notices went on](notices-of-a-lost-endpoint-go-on.md)
+- [`notices.csv` listed a new plan before the old one's `cancelled`](notices-table-cancels-the-new-plan.md)
 - [A zero byte hid a JSON file's `error`](nul-byte-hides-json-error.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
 - [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
@@ -286,6 +300,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A one-host run whose disk failed never got a result](one-host-run-with-failed-disk-has-no-result.md)
 - [One obstruction map was read again for each endpoint](one-map-is-read-for-each-endpoint.md)
 - [One answer among timeouts had a mean](one-sample-hides-timeouts.md)
+- [An uplink's rate of 0 hid the hole that followed in the downlink](one-way-down-hides-a-hole.md)
 - [Hosts that left the file did not hand over their open mirrors](open-mirrors-are-not-handed-over.md)
 - [Beside a host of another version, `fetch` called saved results `not saved`](other-version-unsaves-results.md)
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
@@ -297,6 +312,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [Before a trace's first delay, ground links and `links.csv` lacked the link's own](own-delay-before-a-trace-is-still-missing.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
+- [Packets went round the sky while a LAN was down](packets-circle-while-lan-is-down.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
 - [Two of the pages' keys could not be read](pages-keys-unreadable.md)
 - [The manual gave a pair's subject with another arrow than the tables](pair-subject-differs-from-manual.md)
@@ -320,12 +336,19 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`table(name, chunksize=5)` raised AttributeError](python-table-chunksize.md)
 - [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
 - [`--set` of a dish's rate did nothing under a trace](rate-that-is-set-under-a-trace.md)
+- [A host with a new address forgot its removals](readdressed-host-forgets-removals.md)
 - [A real Reno flow lost to background users](real-reno-loses-to-users.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
 - [A deserted run got no result once its last host had been replaced](rebuilt-cluster-strands-a-deserted-run.md)
+- [The halves of a split cluster deleted each other's results when they were joined](rejoined-halves-destroy-each-others-runs.md)
+- [A host that had given all its work away could still stop the run](relieved-host-stops-the-run.md)
+- [After a disk had failed, a new mirror got no further records](remade-mirror-gets-nothing-from-failed-disk.md)
 - [A new mirror hardly caught up on a busy link](remade-mirror-starves-on-a-busy-link.md)
 - [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
+- [A rename during a look at the folder deleted the file from its mirrors](rename-during-a-look-empties-mirrors.md)
+- [Renaming a checkpoint on its way dropped its last whole version](renamed-checkpoint-drops-last-whole-version.md)
 - [A new mirror's beginning of a renamed file displaced the whole one](renamed-file-lost-to-remade-mirror.md)
+- [After the cluster's folder was renamed, replaced hosts were left running](renamed-folder-leaves-old-hosts-running.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
 - [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
@@ -343,6 +366,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
 - [A host that came back removed the cluster's saved results](returning-host-removes-saved-results.md)
+- [A host that took another's place wrote a second result](returning-host-writes-second-result.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
 - [On a full btrfs, `rm` destroyed a run and could not finish](rm-fails-on-full-btrfs.md)
 - [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
@@ -368,6 +392,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
 - [A real flow's share beside users turned on its phase](share-turns-on-phase.md)
 - [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
+- [A cut of nearly the timeout could lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
 - [Holes of under a second hid a log's outages](short-holes-hide-outages.md)
 - [`skip` left out the lines that had no timeout](skip-drops-the-healthy-lines.md)
@@ -379,16 +404,20 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skip` missed an inner key of a line that has rows](skip-misses-nested-key-in-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
 - [`synthetic.skipped` lacked a lost host's share](skipped-lacks-a-lost-hosts-share.md)
+- [A slow `status` had the larger side down](slow-status-has-the-larger-side-down.md)
 - [Small objects overstated goodput](small-objects-overstate-goodput.md)
+- [A socket that was given standard output's flags stayed blocking](socket-with-outputs-flags-blocks.md)
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
 - [The halves of a split cluster were taken for one](split-with-same-file-name-destroys-results.md)
+- [A reordered user kept a reduction that it should have undone](sprayed-user-collapses-in-some-seeds.md)
 - [A holder that died in a one-host run wrote another result for it](stale-mirror-writes-another-result.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
 - [A stall in the set-up ended a run of several hosts](stall-in-set-up-ends-the-run.md)
 - [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
 - [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
 - [Beside a stalled disk, `fetch` called saved results `not saved`](stalled-disk-unsaves-results.md)
+- [The report's stalls read as one number](stalls-read-as-one-number.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
 - [A stopped run's last rows in `buckets.csv` read low](stopped-runs-last-bucket-reads-low.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
@@ -413,9 +442,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A trace's first row held from the run's start](trace-first-row-holds-from-zero.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
+- [A traced link's queue depends on the run's `duration`](traced-queue-depends-on-duration.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
 - [A list of two numbers was read as one with decimals](tshark-lists-read-as-decimals.md)
 - [A turned antenna's queue was passed on at the scenario's rates](turned-antenna-ignores-events-rates.md)
+- [Two holders that died in a one-host run can write another result for it](two-stale-holders-write-another-result.md)
 - [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [Unanswered pings beside a rate made no outage](unanswered-pings-beside-a-rate-vanish.md)
@@ -442,4 +473,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Varying a default did nothing if every endpoint had its own](varied-default-that-nothing-takes.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)
 - [Varying a loss did nothing under a trace](varied-loss-undone-by-a-trace.md)
+- [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
+- [A row with a rate of 0 counted as an answered ping](zero-rate-row-hides-unanswered-pings.md)
 - [Rows with a rate of 0 made every gap between pings an outage](zero-rate-rows-make-every-ping-gap-an-outage.md)
