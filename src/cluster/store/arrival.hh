@@ -6,7 +6,8 @@
 namespace skein {
 
 // What `cluster up` tells a host that it starts. It holds until an `up` has seen every hand-over through.
-struct Arrival {
+// Aligned as one word, so that an atomic one needs no library.
+struct alignas(2) Arrival {
   // It is being added to the cluster, and may have leftovers of runs that were removed while it was out.
   bool is_joining = false;
   // Hosts that are not in its file have yet to hand over, and may have a result of any run.
