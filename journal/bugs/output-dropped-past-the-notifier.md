@@ -15,7 +15,7 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark, and a call that gives `O_NONBLOCK` alone shows none.
 At first the mark was missed after GNU make, which adds `O_APPEND`. The mark then [kept a socket blocking](socket-with-outputs-flags-blocks.md).
 
-For `FIONBIO` the window is now short. The relay holds the application's own end of the pipe until its shell ends, and clears the flag before each read and every 0.1 s. So only a write that follows the request at once can be cut.
+For `FIONBIO` the window is now short. The relay holds the application's own end of the pipe until the run ends, and clears the flag before each read and every 0.1 s. So only a write that follows the request at once can be cut.
 If the relay finds the pipe full and non-blocking, and nothing more is ever written, the run is `degraded`. A program that heeds a refusal writes again, so it is not blamed.
 
 | Node.js writes 2 MB to descriptor 3 and exits, 20 times each | whole | cut, and `degraded` | cut in silence |
@@ -24,7 +24,9 @@ If the relay finds the pipe full and non-blocking, and nothing more is ever writ
 | At once | 11 | 8 | 1 |
 
 The likely cause of the silent one is that Node.js puts the flag back as it exits, before the relay has looked. Later output hides a cut too. The relay does not see the flag of a pipe that was opened by name, or of a guest of `skein exec`.
-It lets go of these ends if it nears its limit on open files, which was worked out without them.
+It lets go of the oldest of these ends if it nears its limit on open files, which was worked out without them.
+
+An independent check by a model then found a false alarm: one write of 63,000 bytes is whole, and the run is `degraded`. The relay cannot tell it from the same write followed by a refused one, so that stays. The silent loss was worse.
 
 Reporting every descriptor was built, and taken out again. It kept all of 5 MB that was written through a copy. But the filter cannot tell a pipe from a socket, so each `settimeout` of Python's then waited for init:
 
@@ -49,4 +51,4 @@ The time could be paid, but not the errors. Linux never gives one there, so corr
 
 A plain file and a FUSE file were [both tried](../output-that-does-not-block.md#a-file-in-place-of-the-pipe), and each broke more than it cured.
 
-**Test.** The first in `tests/open_bugs/test_output_notifier.py`. For what is fixed, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted`, and `test_a_copy_that_was_made_non_blocking_soon_takes_any_write` and the two after it, in `tests/system/test_standard_streams.py`.
+**Test.** The first two in `tests/open_bugs/test_output_notifier.py`. For what is fixed, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted`, and `test_a_copy_that_was_made_non_blocking_soon_takes_any_write` and the three after it, in `tests/system/test_standard_streams.py`.

@@ -33,11 +33,15 @@ print("listening" if listener >= 0 else os.strerror(ctypes.get_errno()))
 """
 
 
-def output_of(skein, command):
+def result_of(skein, command):
     run = start(skein, {"app": f"{command}; touch app"})
     wait_for_files(skein, "app")
     skein("stop", expect=None)
-    return run.result(None).app_output("app")
+    return run.result(None)
+
+
+def output_of(skein, command):
+    return result_of(skein, command).app_output("app")
 
 
 def python(program):
@@ -47,6 +51,14 @@ def python(program):
 @open_bug("output-dropped-past-the-notifier", is_steady=False)
 def test_a_program_that_writes_through_a_copy_of_its_output_loses_nothing(skein):
     assert len(output_of(skein, python(THROUGH_A_COPY))) == hasty.SIZE
+
+
+@open_bug("output-dropped-past-the-notifier", is_steady=False)
+def test_a_write_that_just_fitted_is_not_called_cut(skein):
+    program = THROUGH_A_COPY.replace(str(hasty.SIZE), "63_000")
+    assert not any(
+        "may be missing" in reason for reason in result_of(skein, python(program)).summary["reasons"]
+    )
 
 
 @open_bug("programs-can-tell-the-notifier", is_steady=False)

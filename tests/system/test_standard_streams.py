@@ -85,13 +85,20 @@ def through_a_copy(steps):
     return {"app": shlex.join([sys.executable, "-Sc", program]) + "; touch app"}
 
 
-def test_a_copy_that_was_made_non_blocking_soon_takes_any_write(any_user):
-    steps = f"""
+WRITE_LATER = f"""
 for _ in range(400):
     os.get_blocking(copy) or time.sleep(0.05)
 os.write(copy, bytes({hasty.SIZE}))
 """
-    assert len(run_until_ready(any_user, through_a_copy(steps)).app_output("app")) == hasty.SIZE
+
+
+def test_a_copy_that_was_made_non_blocking_soon_takes_any_write(any_user):
+    assert len(run_until_ready(any_user, through_a_copy(WRITE_LATER)).app_output("app")) == hasty.SIZE
+
+
+def test_that_holds_for_a_program_that_outlives_its_shell(skein):
+    later = f"while kill -0 $$ 2>/dev/null; do sleep 0.05; done; {through_a_copy(WRITE_LATER)['app']}"
+    assert len(run_until_ready(skein, {"app": f"({later}) &"}).app_output("app")) == hasty.SIZE
 
 
 def test_a_last_write_that_was_cut_short_is_reported(any_user):
@@ -113,6 +120,13 @@ while left:
     result = run_until_ready(skein, through_a_copy(steps))
     assert len(result.app_output("app")) == hasty.SIZE
     assert not any("output" in reason for reason in result.summary["reasons"])
+
+
+def test_output_needs_no_more_open_files_than_a_run_is_admitted_with(skein):
+    commands = {f"a{number}": f"echo printed; touch a{number}" for number in range(200)}
+    skein.prefix = ["prlimit", f"--nofile={128 + 4 * len(commands)}"]
+    result = run_until_ready(skein, commands)
+    assert {result.app_output(name) for name in commands} == {"printed\n"}
 
 
 def test_a_program_that_is_not_dumpable_loses_nothing_and_keeps_its_own_pipes(any_user):

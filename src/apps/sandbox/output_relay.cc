@@ -9,6 +9,7 @@
 #include <array>
 #include <chrono>
 #include <csignal>
+#include <deque>
 #include <list>
 #include <span>
 
@@ -61,7 +62,6 @@ class Copier {
   }
   bool obey();
   void add(Stream opened);
-  void release(std::optional<uint64_t> launch);
   static void make_blocking(Stream& stream);
   void copy(Stream& stream);
   static bool write_out(Stream& stream);
@@ -70,6 +70,7 @@ class Copier {
   const FileDescriptor epoll_;
   std::list<Stream> streams_;  // Epoll knows them by their addresses.
   std::set<Stream*> refused_;
+  std::deque<Stream*> with_inlets_;
 };
 
 void Copier::serve() {
@@ -100,8 +101,6 @@ bool Copier::obey() {
   const nlohmann::json& body = request->body;
   if (body.contains("cores")) {
     name_and_pin_thread("skein-output", body["cores"].get<Cores>());
-  } else if (body.contains("release")) {
-    release(body["release"].get<uint64_t>());
   } else {
     std::vector<FileDescriptor>& files = request->files;
     add({body["launch"].get<uint64_t>(), body["descriptor"].get<int>(), std::move(files.at(0)),
@@ -111,23 +110,19 @@ bool Copier::obey() {
 }
 
 void Copier::add(Stream opened) {
-  constexpr int kSpareFiles = 8;
+  constexpr size_t kOtherFiles = 64;
   Stream& stream = streams_.emplace_back(std::move(opened));
-  // A run is admitted by its pipes and files alone.
-  if (stream.inlet.get() + kSpareFiles > getdtablesize()) release(std::nullopt);
+  // A run is admitted by its pipes and files alone, so the oldest inlets make way for those.
+  with_inlets_.push_back(&stream);
+  const auto limit = static_cast<size_t>(getdtablesize());
+  while (!with_inlets_.empty() && 2 * streams_.size() + with_inlets_.size() + kOtherFiles > limit) {
+    with_inlets_.front()->inlet = {};
+    with_inlets_.pop_front();
+  }
   if (watch(stream.pipe.get(), &stream) < 0) {
     stream.error = errno;
     stream.has_gap = true;
     stream.pipe = {};
-  }
-}
-
-// Closes the inlets of one launch, or of all.
-void Copier::release(std::optional<uint64_t> launch) {
-  for (Stream& stream : streams_) {
-    if (launch && stream.launch != *launch) continue;
-    make_blocking(stream);
-    stream.inlet = {};
   }
 }
 
@@ -200,12 +195,6 @@ FileDescriptor OutputRelay::open(uint64_t launch, int descriptor, const FileDesc
     throw_system_error("have a command's output copied");
   launches_.insert(launch);
   return std::move(pipe.write);
-}
-
-// Init must not wait for a slow disk. Without this message the pipes only stay open longer.
-void OutputRelay::release(uint64_t launch) {
-  pollfd room{.fd = channel_.fd(), .events = POLLOUT};
-  if (!harms_ && launches_.contains(launch) && poll(&room, 1, 0) > 0) channel_.send({{"release", launch}});
 }
 
 Harms OutputRelay::finish() {

@@ -22,8 +22,6 @@ class OutputRelay {
   void keep_to(const Cores& cores);
   // Returns the end of a pipe that leads to `file`. Not after finish().
   FileDescriptor open(uint64_t launch, int descriptor, const FileDescriptor& file);
-  // The command has ended, so its pipes may close once those that it left behind have too.
-  void release(uint64_t launch);
   // Has what the pipes hold written, and stops. Returns what the files lack.
   Harms finish();
 

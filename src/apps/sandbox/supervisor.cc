@@ -190,7 +190,6 @@ class Supervisor {
 
   void report_end(const Child& child, int status) {
     ends_.tell({child.number, {status, is_stopping(), Clock::now()}});
-    relay_.release(child.number);
   }
 
   Channel& channel_;
