@@ -21,3 +21,6 @@ A model found each of these by reading the project's documents, or in [an indepe
 | A sync of 20 s counts as a failed disk on NFS, FUSE, btrfs and ZFS | [Fixed](bugs/long-sync-fails-a-pooled-disk.md), except on FUSE, where nothing tells such a sync from a hung one |
 | A dropped host that is out of reach, and `last` with the old file | [Fixed](bugs/dropped-host-gives-an-earlier-last.md), for clients that share the keys' folder |
 | A named host that has died gives 2 | [Fixed](bugs/dead-named-host-reads-as-bad-input.md) |
+| A slow restore of 1,246 runs | No bug. `up` restored 100 runs to three hosts in 12 s, and 400 in 61 s, on three crowded cores. Both ended with 0 and three copies of each. Every object has a connection and syncs of its own |
+| A link to a cluster file in another folder does not find the keys | No bug. Paths are relative to the name that is given, and the refusal has the path that was tried |
+| The third checks' other leads | Fixed: [read-only disks and `fetch`](bugs/pieces-on-read-only-disks-cannot-be-fetched.md), [unsealed records](bugs/unsealed-records-are-not-handed-over.md), [an early power cut](bugs/early-power-cut-and-lost-disk-leave-no-result.md) and [new keys that move](bugs/new-keys-moved-after-a-failed-up-start-empty.md) |

@@ -10,6 +10,8 @@
 
 **A fault of that fix.** A model that tried to break it put the host back under another file's name. The first note still had it given up, so `last` refused for good. A `cluster up` that succeeds now takes its hosts out of every such note.
 
-**Limit.** A client with its own earlier copy of the keys has no such note. It and the dropped host see bit for bit what they would if the other had only died, and `last` is promised then.
+**A second fix.** A client with its own earlier copy of the keys has no such note. So stores now tell each other the names in their files. One that is missing from a peer's no longer counts as caught up, and bears no silent host.
 
-**Test.** `test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last`.
+**Limit.** That needs one contact since the host was dropped. Without it, the client and the host see bit for bit what they would if the other had only died, and `last` is promised then. A lease that lapses would close this, but `last` would then fail whenever a machine had been down for that long.
+
+**Tests.** `test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last` and `test_a_dropped_host_that_has_met_the_cluster_since_gives_no_earlier_run_as_the_last`.

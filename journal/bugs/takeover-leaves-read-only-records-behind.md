@@ -8,6 +8,6 @@
 
 **Fix.** A host names the runs of which it has unsealed streams. While one has no result, no host that leaves is stopped, and `up` exits with 5, as for any result that cannot be taken over.
 
-**Not built.** Sending the streams to the heirs as they are. A result also needs each host's `cut-N`, which is tied to the file on its own disk. So the disk must be made writable first, or the run removed.
+**Since then** the streams are [sent to the heirs](unsealed-records-are-not-handed-over.md), and `up` refuses only if that fails.
 
 **Test.** `test_a_host_that_was_not_in_an_unsealed_run_does_not_pass_over_it`.

@@ -262,6 +262,19 @@ def test_a_power_cut_before_the_mirrors_are_synced_and_one_lost_disk_leave_a_res
     assert Result(skein.folder / "after").summary["verdict"] == "incomplete"
 
 
+def test_a_lone_holder_saves_the_run_of_a_host_that_falls_silent_for_good(skein, local_cluster):
+    cluster = local_cluster(3)
+    kill(cluster.pid("h2"))
+    run = MirroredRun(skein, cluster, 1)
+    run.wait_for_mirror_on("h1")
+    run.client.signal(signal.SIGKILL)
+    os.kill(cluster.pid("h0"), signal.SIGSTOP)
+    head, _, *others = cluster.file.read_text().split("[[hosts]]")
+    cluster.file.write_text("[[hosts]]".join([head, *others]))
+    cluster.up()
+    assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
+
+
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):
     cluster = local_cluster(3)
     head, *hosts = cluster.file.read_text().split("[[hosts]]")

@@ -14,6 +14,12 @@ namespace {
 
 constexpr const char* kReadAnyway = "; `skein fetch --revision latest` reads what is within reach";
 
+// A sound copy seems to be in reach, but this host's disk cannot take one.
+class NoRoomHere : public NotSaved {
+ public:
+  using NotSaved::NotSaved;
+};
+
 // kFixed or kDisputed, or nothing if the result is not in sight.
 std::optional<Standing> standing_of(const RunView& view, const std::vector<Revision>& revisions) {
   const size_t claims = best_claims(revisions, view.has_every_host() && !view.has_lost_revision()).size();
@@ -194,6 +200,12 @@ Listing Archive::settle(const std::string& run, bool or_draft, size_t least_host
     listing.sight = sight_of(seen, hosts());
     listing.sight.has_every_run = true;  // No other was asked for.
     return listing;
+  } catch (const NoRoomHere&) {
+    // The client's last resort. It can read each object from whichever host has it.
+    Listing listing = least_hosts == 0 ? list_one(run) : Listing{};
+    if (listing.runs.empty() || listing.runs.front().standing != Standing::kFixed) throw;
+    listing.sight.has_every_run = true;
+    return listing;
   } catch (const std::runtime_error&) {
     refuse_if_removed(view_of(catalog(run), run));
     throw;
@@ -204,7 +216,12 @@ Listing Archive::keep_revision(const std::string& run, const std::string& revisi
   RunView view = look_up(run, 0);
   StoredRun stored{.run = run, .revisions = read_revisions(view)};
   const Revision& wanted = stored.revision(revision);
-  std::vector<ObjectKey> keys = bring_sources(run, wanted);
+  std::vector<ObjectKey> keys;
+  try {
+    keys = bring_sources(run, wanted);
+  } catch (const NoRoomHere& error) {
+    return {{std::move(stored)}, {error.what()}};
+  }
   keys.push_back({run, revision_name(wanted)});
   SaveReport report = save(keys);
   note_safety(stored, report);
@@ -322,7 +339,13 @@ std::vector<ObjectKey> Archive::bring_sources(const std::string& run, const Revi
     if (const auto held = store_.find(key); held && has_length_of(source, held->bytes) && store_.verify(key))
       continue;
     if (!view) view = view_of(catalog(run), run);
-    if (const Holding* const holding = view->find(source); holding != nullptr && bring(*holding)) continue;
+    const Holding* const holding = view->find(source);
+    if (holding != nullptr && bring(*holding)) continue;
+    if (holding != nullptr && is_replicated() && !holding->is_held_by(replicator_->self())) {
+      const std::string why =
+          store_.room() < holding->info.bytes ? "the disk is full" : store_.why_unwritable();
+      if (!why.empty()) throw NoRoomHere(fmt::format("{} cannot be copied: {}", key.text(), why));
+    }
     const std::string problem = fmt::format("no sound copy of {} is within reach", key.text());
     if (!view->has_every_host()) throw NotSaved(problem + ": " + silence_of(view->unreachable));
     if (std::ranges::count(view->lost, source.name) > 0 || view->find({source.name}) != nullptr ||

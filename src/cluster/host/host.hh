@@ -60,6 +60,7 @@ class Host {
   void answer(ControlChannel& client, const AskExec& request);
   void answer(ControlChannel& client, const AskRepair& request);
   void answer(ControlChannel& client, const AskTakeOver& request);
+  void answer(ControlChannel& client, const AskPassOn& request);
   void answer(ControlChannel& client, const HandedOver& request);
   void answer(ControlChannel& client, const AskShutDown& request);
   void answer(ControlChannel& client, const AskHoldings& request);

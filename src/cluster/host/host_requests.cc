@@ -234,6 +234,15 @@ void Host::answer(ControlChannel& client, const HandedOver& request) {
   client.send(Done{});
 }
 
+void Host::answer(ControlChannel& client, const AskPassOn& request) {
+  wait_until_restored();
+  if (!reserved_run().empty()) throw std::runtime_error("it is in a run");
+  // It comes first, since a host that stays may have its name.
+  Cluster both{cluster_.file, cluster_.credentials, {spec_}};
+  both.hosts.insert(both.hosts.end(), request.staying.begin(), request.staying.end());
+  client.send(Done{Replicator(store_, std::move(both), credentials_).pass_on_unsealed()});
+}
+
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {
   {
     const std::shared_lock lock(mutex_);

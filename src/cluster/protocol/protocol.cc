@@ -53,6 +53,7 @@ inline auto fields(HostSpec& m) { return std::tie(m.name, m.address, m.port, m.l
 inline auto fields(Setup& m) { return std::tie(m.hosts, m.file, m.data, m.is_by_cluster_up, m.process); }
 inline auto fields(AskTakeOver& m) { return std::tie(m.staying, m.leaving, m.with_removals, m.lapsed); }
 inline auto fields(HandedOver& m) { return std::tie(m.heirs); }
+inline auto fields(AskPassOn& m) { return std::tie(m.staying); }
 inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }

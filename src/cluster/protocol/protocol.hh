@@ -167,6 +167,11 @@ struct AskTakeOver {
 struct HandedOver {
   std::vector<HostSpec> heirs;
 };
+// A host that leaves gives those that stay the streams that its disk cannot seal. Answer: Done, with the
+// trouble.
+struct AskPassOn {
+  std::vector<HostSpec> staying;
+};
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {
   static constexpr Nanos kRenewedAfter = std::chrono::seconds{1}, kLapsesAfter = std::chrono::seconds{10};
@@ -326,7 +331,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver, HandedOver>;
+                 AskTakeOver, HandedOver, AskPassOn>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

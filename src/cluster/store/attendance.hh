@@ -48,7 +48,7 @@ class Attendance {
 
   // Whether, since it started, this host has compared its disk with every other's and made up for any loss.
   bool is_caught_up() const { return caught_up_; }
-  void mark_caught_up() { caught_up_ = true; }
+  void mark_caught_up(bool is_caught_up) { caught_up_ = is_caught_up; }
 
   Arrival arrival() const { return arrival_; }
   void set_arrival(Arrival arrival) { arrival_ = arrival; }

@@ -39,6 +39,8 @@ bool may_be_object(const ObjectKey& key);
 // Whether a folder in runs/ is a backup that was put there whole, and no run.
 bool is_nest(Disk& disk, const std::string& name);
 
+// None if the system cannot read the folder.
+std::vector<std::string> readable_names_in(Disk& disk, const std::string& folder);
 // Null if there is no such file. Throws Unreadable.
 std::unique_ptr<DiskFile> open_object_file(Disk& disk, const std::string& path);
 // A note or a tombstone. Of any other file, only the start.

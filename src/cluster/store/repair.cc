@@ -111,7 +111,7 @@ RepairReport Replicator::try_repair() {
     if (!store_.is_removed(run)) is_behind = true;
     store_.widen_removal(run, holding.roll.empty() && all.has_every_host() ? everyone() : holding.roll);
   }
-  if (all.has_every_host() && !is_behind) attendance_.mark_caught_up();
+  if (all.has_every_host() && !is_behind) attendance_.mark_caught_up(!peers_.network().is_disowned());
   keep_company(all.has_every_host() && !all.has_overruled && !attendance_.arrival().is_joining);
   for (const auto& [key, why] : store_.contents().damaged) {
     report.problems.push_back(

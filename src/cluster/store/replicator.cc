@@ -69,6 +69,17 @@ SaveReport Replicator::save_elsewhere(const ObjectKey& key, const ContentSource&
                 [&](HostId, Transfer& transfer) { transfer.give(info, content, spare); });
 }
 
+std::vector<std::string> Replicator::pass_on_unsealed() {
+  std::vector<std::string> problems;
+  for (const UnsealedStream& stream : store_.unsealed_streams()) {
+    const SaveReport report = spread(stream.info.key.run, {}, kWantedCopies, [&](HostId, Transfer& transfer) {
+      transfer.give(stream.info, stream.content, 0);
+    });
+    if (report.copies == 0) problems.insert(problems.end(), report.problems.begin(), report.problems.end());
+  }
+  return problems;
+}
+
 void Replicator::announce(const ObjectKey& key) {
   const std::optional<ObjectInfo> info = store_.find(key);
   if (!info) return;
@@ -153,6 +164,8 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
 
   std::vector<std::pair<HostId, Inventory>> inventories;
   std::vector<std::string> unreachable;
+  // What its peers save may no longer be on two hosts of its file.
+  if (peers_.network().is_disowned()) attendance_.mark_caught_up(false);
   inventories.emplace_back(self(), take_inventory(store_, attendance_, run, StoreMessage::Kind::kList));
   for (const Visit& visit : visits) {
     if (visit.succeeded()) {

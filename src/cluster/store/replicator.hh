@@ -83,6 +83,8 @@ class Replicator {
   // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
   // without them, and returns what went wrong. The `lapsed` ones have missed removals since they left.
   std::vector<std::string> take_over(size_t staying, bool with_removals, std::set<HostId> lapsed);
+  // Gives the peers the streams that this disk cannot seal, and returns why any is on none of them.
+  std::vector<std::string> pass_on_unsealed();
   // No host has anything left to hand over. One that is joining goes on doing so until it has caught up.
   void end_arrival();
   // Who should mirror this host in a run. Of hosts that are as far apart from it, the run's `others` come

@@ -83,6 +83,15 @@ std::unique_ptr<DiskFile> open_object_file(Disk& disk, const std::string& path) 
   }
 }
 
+std::vector<std::string> readable_names_in(Disk& disk, const std::string& folder) {
+  try {
+    return disk.names_in(folder);
+  } catch (const std::system_error& error) {
+    if (!is_unreadable(error) && error.code() != std::errc::too_many_symbolic_link_levels) throw;
+    return {};
+  }
+}
+
 std::string read_small_file(const DiskFile& file) {
   std::string text(std::min<uint64_t>(file.size(), 64 << 10), '\0');
   text.resize(file.read(text.data(), text.size(), 0));
@@ -171,7 +180,13 @@ Store::Store(const std::filesystem::path& folder) : Store(private_disk(folder)) 
 
 Store::Store(std::unique_ptr<Disk> disk) : disk_(std::move(disk)) {
   adopt_old_tombstones();
-  for (const char* const name : {kRunsFolder, kOpenFolder, kDamagedFolder}) disk_->make_folder(name);
+  for (const char* const name : {kRunsFolder, kDamagedFolder}) disk_->make_folder(name);
+  try {
+    disk_->make_folder(kOpenFolder);
+  } catch (const std::system_error& error) {
+    if (!is_unreadable(error)) throw;
+    spdlog::warn("this store takes nothing new: {}", error.what());
+  }
   unless_read_only([&] {
     disk_->sync_folder("");
     finish_removals();

@@ -65,6 +65,12 @@ struct RunNotes {
   Roll disks;
 };
 
+// What a stream would be if its disk let it be sealed.
+struct UnsealedStream {
+  ObjectInfo info;
+  ContentSource content;
+};
+
 // One host's write-once objects; README.md gives the format. Every call is thread-safe. It must outlive
 // its readers and writers.
 class Store {
@@ -144,6 +150,8 @@ class Store {
 
   // Whether some object of the run is still being written, or is waiting for room to be sealed.
   bool has_unfinished(const std::string& run) const;
+  // For a store whose host is in no run. It only reads. Throws if the disk does not give them.
+  std::vector<UnsealedStream> unsealed_streams();
   void make_unsaved_folder();
   // The applications' output that is not yet an object, and its runs.
   std::vector<ObjectKey> unsaved_files() const;

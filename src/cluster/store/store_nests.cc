@@ -22,15 +22,6 @@ bool looks_like_run(const std::string& name) {
   return std::regex_match(name, kId);
 }
 
-std::vector<std::string> readable_names_in(Disk& disk, const std::string& folder) {
-  try {
-    return disk.names_in(folder);
-  } catch (const std::system_error& error) {
-    if (!is_unreadable(error) && error.code() != std::errc::too_many_symbolic_link_levels) throw;
-    return {};
-  }
-}
-
 // Each with its path.
 std::multimap<ObjectKey, std::string> nested_objects(Disk& disk, std::string_view run) {
   std::multimap<ObjectKey, std::string> objects;

@@ -38,6 +38,8 @@ class StoreNetwork {
   virtual StoreSites sites() const = 0;
   // The identities of this host's disk, and of those of the hosts that have been answering.
   virtual Roll disks() const { return {}; }
+  // Whether some peer, when last heard, had a cluster file without this host.
+  virtual bool is_disowned() const { return false; }
   // To be called first on a channel that `caller` has dialled.
   virtual void welcome(const std::string& /*caller*/, MessageChannel& /*channel*/) {}
 };

@@ -177,7 +177,7 @@ void Store::withdraw_removal(const std::string& run, const Roll& seen) {
 
 RollsByRun Store::withdrawn_removals(std::string_view run) {
   RollsByRun rolls;
-  for (const std::string& each : disk_->names_in(kWithdrawnFolder)) {
+  for (const std::string& each : readable_names_in(*disk_, kWithdrawnFolder)) {
     if (is_run_name(each) && (run.empty() || each == run))
       rolls[each] = read_roll(path_in(kWithdrawnFolder, each));
   }

@@ -27,21 +27,33 @@ bool is_original_cut(const DiskFile& file, const ObjectInfo& info) {
   return own.describe(info.key, info.torn) == info;
 }
 
-// Cuts a stream back to its last sound block and seals it, unless it has a seal.
-ObjectInfo seal_torn(DiskFile& file, ObjectFileReader& reader) {
+struct SoundStart {
+  ObjectInfo info;
+  bool has_seal = false;
+};
+
+// Reads a stream up to its seal, or to the end of its last sound block.
+SoundStart read_sound_start(const DiskFile& file, ObjectFileReader& reader) {
   try {
     while (!reader.next().empty()) {
     }
-    return reader.read_seal();
+    return {reader.read_seal(), true};
   } catch (const Unreadable&) {
     throw;
   } catch (const Damaged&) {
-    file.truncate(reader.sound_length());
     ObjectInfo info = reader.sum().describe(reader.key(), true);
     info.torn = !is_original_cut(file, info);
-    ObjectFileWriter{file, reader.sound_length()}.write_seal(info);
-    return info;
+    return {info};
   }
+}
+
+// Cuts a stream back to its last sound block and seals it, unless it has a seal.
+ObjectInfo seal_torn(DiskFile& file, ObjectFileReader& reader) {
+  const SoundStart start = read_sound_start(file, reader);
+  if (start.has_seal) return start.info;
+  file.truncate(reader.sound_length());
+  ObjectFileWriter{file, reader.sound_length()}.write_seal(start.info);
+  return start.info;
 }
 
 }  // namespace
@@ -256,15 +268,42 @@ void Store::publish(const std::string& written, const ObjectInfo& info) {
 }
 
 bool Store::has_unfinished(const std::string& run) const {
-  return std::ranges::any_of(disk_->names_in(kOpenFolder),
+  return std::ranges::any_of(readable_names_in(*disk_, kOpenFolder),
                              [&](const std::string& name) { return name.starts_with(open_name(run)); });
+}
+
+std::vector<UnsealedStream> Store::unsealed_streams() {
+  std::vector<UnsealedStream> streams;
+  for (const std::string& name : disk_->names_in(kOpenFolder)) {
+    const std::shared_ptr<DiskFile> file = disk_->open(path_in(kOpenFolder, name));
+    if (!file) continue;
+    try {
+      ObjectFileReader reader{*file};
+      if (!reader.streamed() || is_removed(reader.key().run)) continue;
+      const ObjectInfo info = read_sound_start(*file, reader).info;
+      streams.push_back({info, [file, bytes = info.bytes](const auto& take) {
+                           ObjectFileReader again{*file};
+                           for (uint64_t given = 0; given < bytes;) {
+                             const std::string_view block = again.next();
+                             if (block.empty()) throw CutShort("a stream has shrunk");
+                             take(block);
+                             given += block.size();
+                           }
+                         }});
+    } catch (const Unreadable&) {
+      throw;
+    } catch (const Damaged& damage) {
+      spdlog::debug("{} is of no use: {}", disk_->describe(file->path()), damage.what());
+    }
+  }
+  return streams;
 }
 
 void Store::make_unsaved_folder() { disk_->make_folder(kUnsavedFolder); }
 
 std::vector<ObjectKey> Store::unsaved_files() const {
   std::vector<ObjectKey> keys;
-  for (const std::string& name : disk_->names_in(kUnsavedFolder)) {
+  for (const std::string& name : readable_names_in(*disk_, kUnsavedFolder)) {
     const size_t dot = name.find_last_not_of("0123456789");
     if (dot != std::string::npos && name[dot] == '.' && is_run_name(name.substr(0, dot)))
       keys.push_back({name.substr(0, dot), std::string(kAppFilesPrefix) + name.substr(dot + 1)});
@@ -282,7 +321,7 @@ void Store::recover() {
   std::vector<std::string> leftovers;
   unless_read_only([&] {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
-    leftovers = disk_->names_in(kOpenFolder);
+    leftovers = readable_names_in(*disk_, kOpenFolder);
   });
   for (const std::string& leftover : leftovers) recover_file(path_in(kOpenFolder, leftover));
 }

@@ -16,7 +16,12 @@ TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::file
   }
   const size_t own = index_of(cluster_.find(dialer_.credentials().name()));
   const StoreSite& site = told_[own] = site_of_folder(store_folder, addresses_[own]);
-  own_site_ = FieldWriter().text(site.disk).text(site.machine).text(disk).take();
+  own_site_ = FieldWriter()
+                  .text(site.disk)
+                  .text(site.machine)
+                  .text(disk)
+                  .text(text_of({names_.begin(), names_.end()}))
+                  .take();
   disks_[own] = disk;
 }
 
@@ -44,6 +49,13 @@ void TlsNetwork::exchange_sites(size_t host, MessageChannel& channel) {
   const std::lock_guard lock(mutex_);
   told_[host] = {std::string(fields.text()), std::string(fields.text()), addresses_[host]};
   disks_[host] = fields.text();
+  disowning_.erase(host);
+  if (!roll_in(fields.text()).contains(names_[index_of(self())])) disowning_.insert(host);
+}
+
+bool TlsNetwork::is_disowned() const {
+  const std::lock_guard lock(mutex_);
+  return !disowning_.empty();
 }
 
 Roll TlsNetwork::disks() const {

@@ -36,6 +36,7 @@ class TlsNetwork final : public StoreNetwork {
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
   StoreSites sites() const override;
   Roll disks() const override;
+  bool is_disowned() const override;
   void welcome(const std::string& caller, MessageChannel& channel) override;
 
  private:
@@ -48,6 +49,7 @@ class TlsNetwork final : public StoreNetwork {
   mutable std::mutex mutex_;  // Guards those below.
   std::map<size_t, StoreSite> told_;
   std::map<size_t, std::string> disks_;
+  std::set<size_t> disowning_;
 };
 
 }  // namespace skein

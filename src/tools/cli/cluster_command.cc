@@ -72,7 +72,9 @@ class ClusterCommand final : public Command {
     const Cluster cluster = file_.empty() ? local_cluster() : load_cluster(file_);
     if (!here_.empty()) return up_here(cluster, cluster[cluster.find(here_)]);
     note_keys(cluster);
+    note_try(cluster);
     const auto [hosts_up, trouble] = bring_up(HostDirectory(cluster), shell_);
+    if (trouble.empty()) forget_tries(cluster);
     warn(trouble);
     fmt::print("{} up; use --cluster {}\n",
                hosts_up == 1 ? "1 host is" : fmt::format("{} hosts are", hosts_up), cluster.file.string());

@@ -23,6 +23,9 @@ namespace fs = std::filesystem;
 // The name for some keys follows. The file has the identity of its folder, and then their path from there.
 constexpr std::string_view kKeysNote = ".keys-";
 
+constexpr const char* kTriesNote = "tried-in";
+constexpr std::string_view kWasIn = "was in ";
+
 bool has_keys(const fs::path& folder) { return ::access((folder / "authority.pem").c_str(), R_OK) == 0; }
 
 // It stays the same if the folder is renamed, and no copy has it.
@@ -58,6 +61,17 @@ void note_keys(const Cluster& cluster) try {
   spdlog::debug("the cluster's keys are not noted: {}", error.what());
 }
 
+void note_try(const Cluster& cluster) {
+  const std::string folder = fs::canonical(cluster.file.parent_path());
+  if (std::ranges::count(read_origin(cluster.credentials / kTriesNote), folder) == 0)
+    std::ofstream(cluster.credentials / kTriesNote, std::ios::app) << folder + '\n';
+}
+
+void forget_tries(const Cluster& cluster) {
+  std::error_code read_only;
+  fs::remove(cluster.credentials / kTriesNote, read_only);
+}
+
 ClusterOrigin origin_here(const Cluster& cluster) {
   utsname machine{};
   ::uname(&machine);
@@ -75,6 +89,10 @@ ClusterOrigin origin_here(const Cluster& cluster) {
       origin.push_back("replaces " + keys);
     }
   }
+  for (const std::string& former : read_origin(cluster.credentials / kTriesNote)) {
+    std::error_code hidden;
+    if (!fs::exists(former, hidden) && !hidden) origin.push_back(std::string(kWasIn) + former);
+  }
   return origin;
 }
 
@@ -89,7 +107,8 @@ bool takes_place_of(const ClusterOrigin& later, const ClusterOrigin& earlier,
                     const std::string& earlier_keys) {
   if (std::ranges::count(later, earlier_keys) > 0) return false;
   if (std::ranges::count(later, "replaces " + earlier_keys) > 0) return true;
-  return later.size() >= 2 && earlier.size() >= 2 && later[0] == earlier[0] &&
+  return later.size() >= 2 && earlier.size() >= 2 &&
+         (later[0] == earlier[0] || std::ranges::count(later, std::string(kWasIn) + earlier[0]) > 0) &&
          (later[1] == earlier[1] || !earlier[1].starts_with("on "));
 }
 

@@ -38,7 +38,8 @@ bool has_lost_its_store(const HostDirectory& host) try {
   return true;
 }
 
-std::vector<std::string> output_left_behind(const HostDirectory& staying, const HostDirectory& leaving) {
+std::vector<std::string> output_left_behind(const HostDirectory& staying, const HostDirectory& leaving,
+                                            const std::vector<std::string>& not_passed_on) {
   std::set<ObjectKey> kept;
   for (const Holdings& held : holdings_of(staying)) {
     for (const ObjectInfo& object : held.objects) kept.insert({object.key.run, original_of(object.key.name)});
@@ -52,11 +53,12 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
   const std::vector<Holdings> theirs = holdings_of(leaving);
   for (size_t host = 0; host < theirs.size(); ++host) {
     for (const std::string& run : theirs[host].unsealed) {
-      if (is_settled(run)) continue;
+      if (is_settled(run) || not_passed_on.empty()) continue;
       trouble.push_back(
-          fmt::format("{0} cannot seal its records of run {1}, which has no result yet; make its disk "
+          fmt::format("{0} cannot seal its records of run {1}, which has no result yet, or pass them on "
+                      "({2}); make its disk "
                       "writable, or `skein rm {1}`",
-                      leaving.cluster().hosts[host].name, run));
+                      leaving.cluster().hosts[host].name, run, not_passed_on.front()));
     }
     for (const ObjectKey& key : theirs[host].unsaved) {
       if (kept.contains(key) || kept.contains({key.run, kTombstone})) continue;
@@ -104,6 +106,8 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
     in_parallel(hosts->size(),
                 [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
   }
+  const std::vector<std::string> not_passed_on =
+      trouble_from_each(leaving, AskPassOn{staying.cluster().hosts});
   std::vector<HostSpec> lapsed;
   for (const FormerHost& host : former) {
     if (host.has_moved_on || host.state == KnownHost::State::kGivenUp) lapsed.push_back(host.spec);
@@ -115,7 +119,7 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
     trouble = take_over(staying, directory_of(staying.cluster(), former).cluster().hosts, true, lapsed);
   if (trouble.empty() && have_some_moved_on)
     trouble = take_over(staying, leaving.cluster().hosts, false, lapsed);
-  if (trouble.empty()) trouble = output_left_behind(staying, leaving);
+  if (trouble.empty()) trouble = output_left_behind(staying, leaving, not_passed_on);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));
   return trouble;
 }
