@@ -66,3 +66,20 @@ Half of the finds in the fixes were caused by them. Five finds had one cause, wh
 - Near one run's end, `status` showed the larger side as down.
 - A trace's uplink rate of 0 hides the hole that follows in its downlink too.
 - Beside a load of over 100, the emulated guest of `test_stock_kernel.py` fell 5 s behind with no traffic: empty windows alone keep its worker over half busy. `test_a_pause_near_the_limit_is_either_late_or_a_loss[2.3]` failed once under load too.
+
+## The fourth checks
+
+Three models checked e2963478, and three more tried to break the fixes that followed. Each find has its page. [The store's](admitted-store.md) and [the faults'](admitted-faults.md) pages say what became of the third checks' leads.
+
+| build | what held |
+|---|---|
+| e2963478 | 77 runs with random faults on 3 to 12 hosts had no crash, no early, missing or doubled packet, and no lost event. Their real traffic was UDP probes |
+| e2963478 | 214 rounds of edits and faults over real ssh, 75 of them without root, and 111 of power, disk and client faults. One run, cut at 0.08 s with a disk wiped, had no result |
+| e2963478 | `skein path` gave the delay and fate of 19,668 packets. TCP and UDP got through 60 mixes of MTU, `nat` and `attach` |
+| 82860e88 | 84 random traced queues did not depend on `duration` or on the hosts. 14 streams on a LAN matched their receivers, but for up to 26 packets at a change |
+
+The machine's load was 50 to 300, so none of this shows that a run keeps time. Nobody followed these leads:
+
+- 28 of 200 random previews of `check` missed their runs, most with held outages or cells. That was before the last fix to cells.
+- The balancer lost 10% in one steady case, where it had lost 8.3%.
+- A stale mirror may stand in for a newer one if both files begin with zeros. That is from reading.
