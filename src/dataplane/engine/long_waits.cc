@@ -29,9 +29,14 @@ void LongWaits::let_go(LongQueues& queues, Direction direction, uint32_t shelf, 
   }
 }
 
-bool LongWaits::has_births() const {
+bool LongWaits::holds_any() const {
+  return has_births() || has_any(my_.downlinks.long_queues()) ||
+         (my_.kept_uplinks != nullptr && has_any(my_.kept_uplinks->long_queues()));
+}
+
+bool LongWaits::has_any(const LongQueues& queues) const {
   for (uint32_t shelf = my_.dispatcher.worker(); shelf < LongQueues::kShelves; shelf += workers_) {
-    if (my_.births.long_queues().has_any(shelf)) return true;
+    if (queues.has_any(shelf)) return true;
   }
   return false;
 }

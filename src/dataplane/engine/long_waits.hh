@@ -27,9 +27,12 @@ class LongWaits {
   // Looks at the next shelf, once for each window. The caller then runs the dispatcher.
   void run(const Epoch& epoch, RunTime now);
   // Births that wait there are in no worker's count of the packets in flight.
-  bool has_births() const;
+  bool has_births() const { return has_any(my_.births.long_queues()); }
+  // Whether it may still let a packet go.
+  bool holds_any() const;
 
  private:
+  bool has_any(const LongQueues& queues) const;
   void let_go(LongQueues& queues, Direction direction, uint32_t shelf, const Epoch& epoch);
   void send_on(const LongQueue::Entry& entry, Direction direction);
 

@@ -195,14 +195,16 @@ Nanos Worker::lookahead_in_next_epoch(RunTime now) {
   return std::min(buckets_.lookahead_in(*next).value_or(kWindow), kFarthest);
 }
 
-// A host that has given its satellites away keeps the packets that reach their routers far ahead, and the
-// queues of terminals that have no satellite. No worker hands a queue off in an epoch's last window.
+// A host that has given its satellites away keeps the packets that reach their routers far ahead, those that
+// wait in long queues, and the queues of terminals that have no satellite. No worker hands a queue off in an
+// epoch's last window.
 void Worker::note_holdings() {
   if (arrivals_.now() != epoch_end_) return;
   const uint32_t terminals = number_ == 0 && !setup_.demand.empty() ? setup_.network.terminals() : 0;
   while (idle_downlinks_ < terminals && !downlinks_.has_remains(idle_downlinks_, epoch_end_))
     ++idle_downlinks_;
-  if (idle_downlinks_ < terminals || dispatcher_.holds_any() || forwarder_.holds_any())
+  if (idle_downlinks_ < terminals || dispatcher_.holds_any() || forwarder_.holds_any() ||
+      long_waits_.holds_any())
     watermarks_.holding[number_].raise_to(epoch_end_ + setup_.network.scenario().time.epoch);
 }
 

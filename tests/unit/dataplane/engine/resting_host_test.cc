@@ -43,9 +43,23 @@ void rest_until(RunTime until, TestCluster& cluster, const Network& network, uns
   }
 }
 
+// The host's frames come only when the others can go no further without them.
+void expect_right_answer_if_heard_late(const Network& network, unsigned workers) {
+  TestCluster cluster{network, 3, 1};
+  rest_until(RunTime{1200ms}, cluster, network, workers);
+  RunTime reached{};
+  int in_vain = 0;
+  cluster.is_stalled = [&](unsigned from, unsigned to) {
+    if (from != 2) return false;
+    if (const RunTime now = cluster.engines[0].progress(); to == 0)
+      in_vain = std::exchange(reached, now) == now ? in_vain + 1 : 0;
+    return reached > RunTime{300ms} && reached < RunTime{1200ms} && in_vain < 10;
+  };
+  expect_synthetic_totals(cluster.run_offline(), run_reference_model(network).totals);
+}
+
 class RestingSeeds : public testing::TestWithParam<int> {};
 
-// The host's frames come only when the others can go no further without them.
 TEST_P(RestingSeeds, AHostThatIsHeardAsLateAsCanBeChangesNoAnswer) {
   Random random{key_of(GetParam(), 93)};
   const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };
@@ -58,20 +72,19 @@ TEST_P(RestingSeeds, AHostThatIsHeardAsLateAsCanBeChangesNoAnswer) {
       text({"", "[[changes]]\nknown = '800 ms'\nsettled = true\ngroup = 'u'\nburst = '90 kB'\n"});
   SCOPED_TRACE(fmt::format("{}\n{}", fmt::join(overrides.sets, "\n"), change));
   const Network network{with_rounded_times(kSkyWithLeftovers + change, overrides)};
-  TestCluster cluster{network, 3, 1};
-  rest_until(RunTime{1200ms}, cluster, network, 1 + GetParam() % 2);
-  RunTime reached{};
-  int in_vain = 0;
-  cluster.is_stalled = [&](unsigned from, unsigned to) {
-    if (from != 2) return false;
-    if (const RunTime now = cluster.engines[0].progress(); to == 0)
-      in_vain = std::exchange(reached, now) == now ? in_vain + 1 : 0;
-    return reached > RunTime{300ms} && reached < RunTime{1200ms} && in_vain < 10;
-  };
-  expect_synthetic_totals(cluster.run_offline(), run_reference_model(network).totals);
+  expect_right_answer_if_heard_late(network, 1 + GetParam() % 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RestingSeeds, testing::Range(1, 9));
+
+TEST(RestingHost, IsWaitedForWhileItHoldsPacketsOfLongQueues) {
+  const Network network{with_rounded_times(
+      kSkyWithLeftovers,
+      {{"terminals=[{name = 'u', count = 20, lat_range = [30, 45]}]", "time.dilation=0",
+        "handover.slot=100 ms", "terminal={min_elevation = 0, up_rate = '2400 bit/s', queue = '1 s'}",
+        "traffic.0.stop=200 ms"}})};
+  expect_right_answer_if_heard_late(network, 1);
+}
 
 TEST(RestingHost, IsNotWaitedForUntilItHasSatellitesAgain) {
   const Network network{with_rounded_times(
