@@ -12,7 +12,7 @@ Terminals' queues also had three rules. An endpoint's times a packet as it joins
 So a change to a group holds within 400 ms of being known. That is more than the `starlink` preset's longest outage and its downlink's queue together, so those are not held.
 
 **The rules did not become one, and the code grew,** by about 700 lines. `QueueHorizon` stays for routers, and for a satellite's `down`, which still waits for terminals' whole queues.
-As at an endpoint, a packet that was refused because it would have waited over 60 s stays refused. A planned lift would have let it in, so after so deep a fade the two answers differ.
+As at an endpoint, a packet that was refused because it would have waited over 60 s stays refused. A planned lift would have let it in, so after so deep a fade the two answers differed, [until format 10](bugs/live-lift-after-a-minutes-queue.md).
 
 ## What it costs
 

@@ -82,6 +82,7 @@ enum class Rule : uint8_t {
   kHolesOfOneWay,     // A hole may follow a row in which only one direction is down.
   kPaceOfMergedLogs,  // Where several loggers' rows are merged, the fastest sets the pace.
   kPingsAsDue,        // A ping that was due while the link was up is missed, whatever rows lie between.
+  kWholeGroundDelay,  // Until a trace's first delay, a ground link's own includes the least of any link.
   kQueueOfLastRow,    // A trace's last rate sizes the queue once it holds, and counts in no mean.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
@@ -94,6 +95,7 @@ enum class Rule : uint8_t {
   kChangesWait,            // For the packets that were queued before they are known.
   kOutagesOfHandovers,     // That wait counts outages only for events that may hand a terminal over.
   kGroupsTimedAgain,       // A change to a group or a region does not wait for long queues.
+  kLongWaitsKeepRoom,      // A terminal's packet that is not to be sent in time stays queued until then.
 };
 
 struct Waivers {

@@ -47,4 +47,4 @@ def test_a_ground_link_has_its_own_delay_until_a_trace_gives_one(skein):
         send(skein, world({"links": [{"name": "lte", "ground": True, **keys}]}), [(MS, "a", "v")]).packets[0]
         for keys in ({}, {"trace": "trace.csv"})
     )
-    assert traced["due_ns"] == pytest.approx(plain["due_ns"], abs=MS / 5)
+    assert traced["due_ns"] == plain["due_ns"]

@@ -19,7 +19,7 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
       spec_(context.network.scenario().endpoints[endpoint_]),
       crossed_(crossed),
       hop_(context.network, context.recorder, endpoint_, direction),
-      queue_(*this),
+      queue_(*this, context.network.scenario().waivers.follows(Rule::kLongWaitsKeepRoom)),
       departures_(context.cursor, endpoint_, direction, queue_,
                   [this](Departure one) { depart(std::move(one)); }),
       watch_(spec_.is_server() ? nullptr : QueueWatch::make(context.network, context.recorder, true)) {}
@@ -148,7 +148,9 @@ void Access::leave(Waiting waiting, RunTime time) { departures_.add(std::move(wa
 void Access::depart(Departure departure) {
   auto& [waiting, time, booking, jitter, wait, refusals] = departure;
   if (booking.fate == Fate::kQueueFull) {
-    for (const RunTime came : refusals) note_refusal(came);
+    waiting.packet->drop_rule = DropRule::kWaitLimit;
+    const Nanos in_vain = time - waiting.packet->time;
+    for (const RunTime came : refusals) in_vain > 0ns ? watch_->note_wait(came, in_vain) : note_refusal(came);
     return overflow(std::move(waiting), time);
   }
   if (watch_) {

@@ -77,6 +77,7 @@ class Access final : private LinkObserver {
   bool loses_link(Waiting& waiting, RunTime now) override;
   void leave(Waiting waiting, RunTime time) override;
   void overflow(Waiting waiting, RunTime time) override;
+  bool lets_wait(Waiting& waiting) override { return departures_.let_wait(waiting, *link_); }
 
   void depart(Departure departure);
   void note_refusal(RunTime came);

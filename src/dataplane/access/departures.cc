@@ -38,8 +38,36 @@ void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
   book(held, link, leaves);
 }
 
+bool Departures::let_wait(Waiting& waiting, AccessLink& link) {
+  const std::optional<VainWait> end = link.end_of_wait(waiting.packet->time, queue_.link.busy_until);
+  if (!end) return false;
+  Held held;
+  held.left = waiting.packet->entry.bytes;
+  held.waiting = std::move(waiting);
+  held.deadline = link.deadline();
+  held.was_timed_ahead = true;
+  wait_in_vain(std::move(held), *end);
+  return true;
+}
+
+// It takes no turn, and is let go no sooner than those ahead of it.
+void Departures::wait_in_vain(Held held, const VainWait& end) {
+  const RunTime until = end.until;
+  held.from = held.sent = queue_.link.busy_until;
+  held.arrival_before = queue_.link.last_arrival;
+  held.cut_before = queue_.cut.from;
+  held.waits_in_vain = true;
+  held.booking = end.booking;
+  held.wait = wait_until(held.from, held.waiting);
+  held.time = until;
+  held.takes_link_until = held_.empty() ? until : std::max(until, held_.back().takes_link_until);
+  queue_.cut.add_waiting(cursor_.network(), until, held.left);
+  held_.push_back(std::move(held));
+}
+
 // A packet that is lost but not cut still takes its turn.
 void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
+  held.waits_in_vain = false;
   held.sent = queue_.link.busy_until;
   held.arrival_before = queue_.link.last_arrival;
   held.cut_before = queue_.cut.from;
@@ -91,6 +119,7 @@ void Departures::begin_epoch() {
 void Departures::send_until(RunTime time) {
   for (Held& held : held_) {
     if (held.from >= time) return;
+    if (held.waits_in_vain) continue;
     if (held.sent <= time) {
       held.from = held.sent;
       held.left = 0;
@@ -120,11 +149,14 @@ void Departures::time_again(RunTime now) {
     const RunTime joined = held.waiting.packet->time;
     AccessLink link = link_at(held.waiting, now);
     if (held.was_timed_ahead) link.set_joined(joined);
-    if (link.times_out(turn, joined) || (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
+    const bool is_over = held.waits_in_vain && held.time < now;
+    if (is_over || link.times_out(turn, joined) ||
+        (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
         queue.busy_until > held.deadline) {
       queue.busy_until = turn;
-      held.waiting.packet->drop_rule = DropRule::kWaitLimit;
-      end(held, Fate::kQueueFull);
+      std::optional<VainWait> wait{{held.time, held.booking}};
+      if (!is_over) wait = held.was_timed_ahead ? link.end_of_wait(joined, turn) : std::nullopt;
+      wait ? wait_in_vain(std::move(held), *wait) : end(held, Fate::kQueueFull);
       continue;
     }
     while (!turns.empty() && turns.back() >= turn) turns.pop_back();

@@ -33,6 +33,9 @@ class Departures {
   void make_way(const Waiting& waiting, RunTime now);
   // For the packet that `link` has just been charged for.
   void add(Waiting waiting, AccessLink& link, RunTime leaves);
+  // For a packet that has room, but that `link` would not send in time. If true, it has been taken: see
+  // AccessLink::end_of_wait().
+  bool let_wait(Waiting& waiting, AccessLink& link);
   // Lets go of those that no change can reach any more.
   void release();
   // When one may next be let go, or kNever.
@@ -59,12 +62,14 @@ class Departures {
     double left = 0;
     TickTime deadline{};
     bool was_timed_ahead = false;  // As it joined the queue, and not at its turn.
+    bool waits_in_vain = false;
     RunTime takes_link_until{};
     RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut().from`.
   };
 
   AccessLink link_at(const Waiting& waiting, RunTime now) const;
   void book(Held& held, AccessLink& link, RunTime leaves);
+  void wait_in_vain(Held held, const VainWait& end);
   void end(Held& held, Fate fate);
   void release_before(RunTime time);
   void send_until(RunTime time);

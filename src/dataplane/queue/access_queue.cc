@@ -15,11 +15,13 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
   while (!turns_.empty() && turns_.back() >= link.busy_until) turns_.pop_back();
   while (!turns_.empty() && turns_.front() <= arrival) turns_.pop_front();
   RateSchedule& rates = observer_.rates_for(waiting, arrival);
-  if (rates.times_out(link.busy_until, arrival)) return time_out(std::move(waiting), arrival);
+  const bool is_late = rates.times_out(link.busy_until, arrival);
+  if (is_late && !keeps_long_waits_) return time_out(std::move(waiting), arrival);
   const bool must_wait = link.busy_until > arrival;
   if (rates.overflows(link.busy_until, arrival, taken.bytes) ||
       (must_wait && std::ssize(turns_) + taken.packets >= waiting.most_packets))
     return observer_.overflow(std::move(waiting), arrival);
+  if (is_late) return time_out(std::move(waiting), arrival);
   const TickTime turn = link.busy_until;
   if (send(std::move(waiting), rates, arrival) && must_wait) turns_.push_back(turn);
 }
@@ -86,6 +88,7 @@ bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {
 }
 
 void AccessQueue::time_out(Waiting waiting, RunTime now) {
+  if (times_ahead_ && observer_.lets_wait(waiting)) return;
   waiting.packet->drop_rule = DropRule::kWaitLimit;
   observer_.overflow(std::move(waiting), now);
 }

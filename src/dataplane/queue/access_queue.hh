@@ -15,6 +15,8 @@ class LinkObserver {
 
   // The queue has dropped it. One that did not lack room has its drop_rule set.
   virtual void overflow(Waiting waiting, RunTime time) = 0;
+  // Under tail drop: the link would not send it in time. True if the observer has taken it, to wait in vain.
+  virtual bool lets_wait(Waiting& /*waiting*/) { return false; }
   // The link's rates from `now` on. They hold until the next call.
   virtual RateSchedule& rates_for(const Waiting& waiting, RunTime now) = 0;
   // Whether the packet's link has gone by `now`. The observer has then dropped it.
@@ -29,7 +31,9 @@ class LinkObserver {
 // disciplines a later packet can still change it, so it is held until its turn comes.
 class AccessQueue {
  public:
-  explicit AccessQueue(LinkObserver& observer) : observer_(observer) {}
+  // See Rule::kLongWaitsKeepRoom.
+  explicit AccessQueue(LinkObserver& observer, bool keeps_long_waits = true)
+      : observer_(observer), keeps_long_waits_(keeps_long_waits) {}
 
   // Packets come in order of packet->time. From then on, those that wait are managed so too.
   void offer(Waiting waiting, const Management& management);
@@ -62,6 +66,7 @@ class AccessQueue {
   void time_out(Waiting waiting, RunTime now);
 
   LinkObserver& observer_;
+  const bool keeps_long_waits_;
   // Tail drop: when each packet that has to wait gets its turn, for a limit that is counted in packets.
   std::deque<TickTime> turns_;
 

@@ -118,6 +118,14 @@ double AccessLink::draw_loss(RunTime leaves, uint64_t packet_key) const {
   return draws.for_burst(real_of(burst.count()), real_of(to_ns(leaves)));
 }
 
+std::optional<VainWait> AccessLink::end_of_wait(RunTime joined, TickTime turn) {
+  if (turn <= joined || !network_.scenario().waivers.follows(Rule::kLongWaitsKeepRoom)) return std::nullopt;
+  const RunTime end = std::min(from_ticks(turn), joined + kLongestQueueWait);
+  if (end < now_ || !is_cut_by(end)) return VainWait{end, {Fate::kQueueFull}};
+  const RunTime cut = time_of_cut(route_.slot_end, end);
+  return VainWait{cut, {Fate::kNoLink, {}, why_lost(route_.slot_end, cut)}};
+}
+
 TickTime AccessLink::held_until(RunTime time) {
   const std::optional<Stage> stage = traced_stage_at(time);
   return stage && stage->is_paused ? stage->until : TickTime{time};

@@ -30,6 +30,12 @@ struct Booking {
   Detail detail = Detail::kNone;
 };
 
+// How a packet's wait ends, if its turn will not come in time.
+struct VainWait {
+  RunTime until{};
+  Booking booking;
+};
+
 // What a packet takes from the epoch in which it reaches the link's near end, however long it then waits.
 struct AccessRoute {
   NodeId satellite = kNoNode;
@@ -67,6 +73,9 @@ class AccessLink : public LinkOutlook {
            is_cut_by(time);
   }
   bool is_cut_by(RunTime time) final { return is_cut(route_.slot_end, time); }
+  // For a packet that has room in a tail-drop queue, but that the link would not send in time from `turn`:
+  // until when it waits there, since a change may yet save it. Nothing if it is refused as it joins.
+  std::optional<VainWait> end_of_wait(RunTime joined, TickTime turn);
   // The end of the trace's stretch at a rate of 0 that holds the link at `time`, or else `time`.
   TickTime held_until(RunTime time);
   // Takes a packet whose last bit is sent at `leaves` to the far end.

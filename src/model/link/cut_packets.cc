@@ -22,6 +22,14 @@ void CutPackets::add(AccessLink& link, TickTime turn, TickTime sent, double byte
   batches.back().room.packets += waits ? 1 : 0;
 }
 
+void CutPackets::add_waiting(const Network& network, RunTime end_of_wait, double bytes) {
+  const RunTime lost_at = network.epoch_start(network.epoch_at(end_of_wait));
+  if (batches.empty() || !batches.back().is_passed || batches.back().lost_at != lost_at)
+    batches.push_back({lost_at, true});
+  batches.back().room.bytes += bytes;
+  ++batches.back().room.packets;
+}
+
 void CutPackets::forget_until(RunTime time) {
   std::erase_if(batches, [=](const Batch& batch) { return batch.lost_at <= time; });
 }

@@ -7,7 +7,8 @@
 namespace skein {
 
 // The packets in a terminal's tail-drop queue that their link's end will take. They delay no packet whose
-// link outlasts that, so such a one passes them. But they keep their room until they are lost.
+// link outlasts that, so such a one passes them. But they keep their room until they are lost. So do those
+// that will wait too long, which every packet passes.
 struct CutPackets {
   struct Room {
     double bytes = 0;
@@ -32,6 +33,8 @@ struct CutPackets {
   void add(const AccessLink& link, TickTime turn) {
     if (from == kNoCut) from = std::max(link.cut_time(), from_ticks(turn));
   }
+  // For a packet that waits in vain until then. It has its room until that epoch starts.
+  void add_waiting(const Network& network, RunTime end_of_wait, double bytes);
   void forget_until(RunTime time);
 
   // The room of those that have been passed, or with `or_from`, also of those from `from` on.

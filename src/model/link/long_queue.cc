@@ -36,6 +36,14 @@ Booking QueueMemory::cross(AccessLink& link, TickTime turn, RunTime leaves, uint
   return booking;
 }
 
+bool LongQueue::Entry::wait_in_vain(AccessLink& link) {
+  const std::optional<VainWait> end = link.end_of_wait(enters, turn);
+  if (!end) return false;
+  takes_link_until = end->until;
+  booking = end->booking;
+  return waits_in_vain = true;
+}
+
 void LongQueue::add(EpochCursor& cursor, const Entry& entry, const QueueMemory& memory) {
   entries_.push_back(entry);
   after_last_ = memory;
@@ -109,19 +117,24 @@ void LongQueue::time_again(EpochCursor& cursor) {
       keep_room(entry, link, left);
       continue;
     }
-    entry.time(link, after_last_, left,
-               [&] { return link.charge_again(after_last_.queue.busy_until, entry.enters, left); });
+    const bool has_room =
+        entry.waits_in_vain && is_sure(network.epoch_start(network.epoch_at(entry.takes_link_until)));
+    const auto charge = [&] { return link.charge_again(after_last_.queue.busy_until, entry.enters, left); };
+    if (entry.time(link, after_last_, left, charge) || !entry.wait_in_vain(link)) continue;
+    if (!has_room) cut.add_waiting(network, entry.takes_link_until, left);
   }
   cursor.note_departure(queue.busy_until);
 }
 
-// For a packet that is cut before any change can hold.
+// For a packet that is cut, or has waited too long, before any change can hold.
 void LongQueue::keep_room(Entry& entry, AccessLink& link, double left) {
   auto& [queue, cut] = after_last_;
   entry.turn = queue.busy_until;
   cut.from = entry.cut_after;
-  entry.booking.fate =
-      link.charge_again(queue.busy_until, entry.enters, left) ? Fate::kNoLink : Fate::kQueueFull;
+  if (!entry.waits_in_vain) {
+    entry.booking.fate =
+        link.charge_again(queue.busy_until, entry.enters, left) ? Fate::kNoLink : Fate::kQueueFull;
+  }
   entry.leaves = from_ticks(queue.busy_until);
 }
 

@@ -52,8 +52,11 @@ class LongQueue {
       booking = sent ? memory.cross(link, busy_until, leaves, key, left) : Booking{Fate::kQueueFull};
       if (link.was_cut()) takes_link_until = link.cut_time();
       cut_after = memory.cut.from;
+      waits_in_vain = false;
       return sent.has_value();
     }
+    // For one that had room, and that time() has refused. False if it does not stay in the queue.
+    bool wait_in_vain(AccessLink& link);
 
     Passenger passenger;
     uint32_t bytes = 0, linked_since = 0;
@@ -65,7 +68,8 @@ class LongQueue {
 
     // As it was last timed.
     Booking booking;
-    RunTime leaves{}, takes_link_until{};  // The second is sooner if its link is cut.
+    bool waits_in_vain = false;            // See AccessLink::end_of_wait().
+    RunTime leaves{}, takes_link_until{};  // The second is sooner if its link is cut, or it waits in vain.
     TickTime turn{};
     RunTime cut_after{};  // What it left of CutPackets::from.
     RunTime arrival_before{},

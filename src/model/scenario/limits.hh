@@ -42,6 +42,8 @@ inline constexpr Nanos kLongestQueueWait = std::chrono::seconds{60};
 // A change to a group or a region holds this long after it is known, at the latest: see
 // model/link/long_queue.hh.
 inline constexpr Nanos kChangeReach = std::chrono::milliseconds{400};
+// No link is shorter, so a window of the release area never feeds itself.
+inline constexpr Nanos kMinLinkDelay{131'072};
 // What a packet stands for where a queue that is counted in packets must be measured in bytes.
 inline constexpr int64_t kFullPacketBytes = 1500;
 

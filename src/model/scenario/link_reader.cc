@@ -109,8 +109,9 @@ Endpoint LinkReader::read_link(Section& link) {
     endpoint.ground_delay = link.time("delay", kDelays, fmt::format("{} ms", kUsualDelay.count()));
     return endpoint;
   }
+  const Nanos of_link = reading_.scenario.waivers.follows(Rule::kWholeGroundDelay) ? kMinLinkDelay : Nanos{0};
   for (LinkTrace* const trace : {&endpoint.up_trace, &endpoint.down_trace}) {
-    if (trace->own_delay) trace->own_delay->fixed = kUsualDelay;
+    if (trace->own_delay) trace->own_delay->fixed = kUsualDelay - of_link;
   }
   constexpr std::string_view kTraced = "the trace gives the delay; remove this";
   link.forbid({"jitter"}, kTraced);

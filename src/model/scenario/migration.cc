@@ -124,6 +124,8 @@ std::vector<FormatStep> format_steps(int own) {
        {{kHolesOfOneWay, "rows that are missing while one direction is down make no hole" + kept},
         {kPaceOfMergedLogs, "the steps between the rows of different loggers make holes" + kept},
         {kPingsAsDue, "rows in which the link is down shorten the holes of its round trips" + kept},
+        {kWholeGroundDelay, ""},
+        {kLongWaitsKeepRoom, ""},
         {kQueueOfLastRow, "the run outlasts a trace, so the size of its queue depends on duration" + kept}}},
   };
 }

@@ -6,13 +6,11 @@
 
 #include "base/random.hh"
 #include "model/bucket/limiter.hh"
+#include "model/scenario/limits.hh"
 #include "model/topology/network.hh"
 #include "model/topology/slot.hh"
 
 namespace skein {
-
-// No link is shorter, so a window of the release area never feeds itself.
-inline constexpr Nanos kMinLinkDelay{131'072};
 
 // Light's time over a distance, rounded up so that no packet beats it.
 inline Nanos link_delay(double length_m) {

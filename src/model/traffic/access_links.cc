@@ -308,10 +308,19 @@ std::optional<Booking> AccessLinks::book_with_care(EpochCursor& cursor, const Ep
   LongQueue* long_queue = lock ? meet_long_queue(cursor, epoch, terminal) : nullptr;
   QueueMemory memory = take_memory(terminal);
   LongQueue::Entry entry{.passenger = passenger, .bytes = bytes, .enters = enters, .route = route};
-  const bool is_taken = entry.time(link, memory, bytes, [&] {
-    return link.pass(memory.queue.busy_until, entry.enters, entry.bytes,
-                     memory.cut.room_at(entry.enters).bytes);
+  TickTime& busy_until = memory.queue.busy_until;
+  bool has_room = false;
+  bool is_taken = entry.time(link, memory, bytes, [&]() -> std::optional<TickTime> {
+    has_room = !link.overflows(busy_until, entry.enters, memory.cut.room_at(entry.enters).bytes);
+    if (!has_room || link.times_out(busy_until, entry.enters)) return std::nullopt;
+    const std::optional<TickTime> leaves = link.charge(busy_until, entry.enters, entry.bytes);
+    if (leaves) cursor.note_departure(*leaves);
+    return leaves;
   });
+  if (!is_taken && has_room && entry.wait_in_vain(link)) {
+    memory.cut.add_waiting(network_, entry.takes_link_until, bytes);
+    is_taken = true;
+  }
   if (long_queue != nullptr && entry.cut_before == kNoCut) long_queue->note_passing(shelf.let_go);
   const bool is_set_aside = is_taken && ((long_queue != nullptr && !long_queue->empty()) ||
                                          entry.leaves >= LongQueue::sure_until(epoch));
