@@ -275,6 +275,26 @@ def test_a_lone_holder_saves_the_run_of_a_host_that_falls_silent_for_good(skein,
     assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
 
 
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_host_that_died_before_a_third_came_up_writes_no_other_result(skein, local_cluster, hosts):
+    cluster = local_cluster(3)
+    cluster.down()
+    for name in "h0", "h1":
+        skein("cluster", "up", cluster.file, "--here", name)
+    run = MirroredRun(skein, cluster, hosts)
+    run.wait_for_mirror_on("h1")
+    wait_until(lambda: run.files("h1", "mirrored/*") + run.files("h1", "attended/*"), "the holder's note")
+    kill(cluster.pid("h1"))
+    skein("cluster", "up", cluster.file, "--here", "h2")
+    skein("stop", *cluster.options, expect=None)
+    assert "\nsaved: " in run.client.wait().stdout
+    for name in "h0", "h2":
+        kill(cluster.pid(name))
+        shutil.rmtree(cluster.folder / name / "store")
+    skein("cluster", "up", cluster.file, expect=None)
+    skein("fetch", run.id, "--out", "after", *cluster.options, expect=INCOMPLETE)
+
+
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):
     cluster = local_cluster(3)
     head, *hosts = cluster.file.read_text().split("[[hosts]]")

@@ -9,6 +9,7 @@ from support.estate import Estate, Place
 from support.processes import kill
 from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
 from support.scenario import scenario
+from support.waiting import wait_until
 from test_dropped_hosts import file_with
 from test_lost_holders import MirroredRun
 
@@ -192,6 +193,93 @@ def test_hosts_are_still_stopped_after_the_clusters_folder_has_been_renamed(skei
     estate.up()
     estate.edit(b=Place("m1")).up()
     assert first not in skein.processes()
+
+
+class Lender:
+    """A cluster of the `first` hosts with a saved run, and a second file with the same keys."""
+
+    def __init__(self, skein, cluster, *first):
+        self.skein, self.own, self.lent = skein, cluster.file, cluster.file.with_name("lent.toml")
+        self.head, *self.hosts = cluster.file.read_text().split("[[hosts]]")
+        self.up(self.own, *first)
+        self.run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
+
+    def write(self, file, *hosts):
+        file.write_text("[[hosts]]".join([self.head, *(self.hosts[host] for host in hosts)]))
+        return file
+
+    def up(self, file, *hosts, expect=0):
+        return self.skein("cluster", "up", self.write(file, *hosts), expect=expect)
+
+    def remove(self, file, expect=0):
+        self.skein("rm", self.run, "--cluster", file, expect=expect)
+
+    def listed(self):
+        return {
+            row["run"]: row["state"] for row in self.skein("runs", "--json", "--cluster", self.own).json()
+        }
+
+
+def test_hosts_that_were_lent_one_after_the_other_bring_their_result_back(skein, local_cluster):
+    lab = Lender(skein, local_cluster(3), 0, 1, 2)
+    lab.up(lab.own, 0, 2)
+    lab.up(lab.lent, 1)
+    lab.remove(lab.own)
+    lab.up(lab.own, 0)
+    lab.up(lab.lent, 1, 2)
+    skein("cluster", "down", lab.lent)
+    lab.up(lab.own, 0, 1, 2)
+    assert lab.listed() == {lab.run: "saved"}
+
+
+def test_a_returning_host_removes_nothing_from_its_former_peers_new_disks(skein, local_cluster):
+    cluster = local_cluster(3)
+    lab = Lender(skein, cluster, 0, 1, 2)
+    lab.up(lab.own, 0)
+    lab.up(lab.lent, 1, 2)
+    lab.remove(lab.lent)
+    skein("cluster", "down", lab.lent)
+    shutil.rmtree(cluster.folder / "h1/store")
+    lab.up(lab.own, 1)
+    lab.up(lab.own, 1, 2)
+    assert lab.listed() == {lab.run: "saved"}
+
+
+def test_a_joining_hosts_removal_excuses_no_missing_result(skein, local_cluster):
+    cluster = local_cluster(3)
+    lab = Lender(skein, cluster, 0, 1, 2)
+    lab.up(lab.own, 0, 2)
+    lab.up(lab.lent, 1)
+    lab.remove(lab.lent)
+    skein("cluster", "down", lab.lent)
+    cluster.down()
+    shutil.rmtree(cluster.folder / "h2/store")
+    assert "no host has the saved runs" in lab.up(lab.own, 1, 2, expect=INCOMPLETE).stderr
+
+
+@pytest.mark.parametrize("before", [1, 3])
+def test_rm_applies_to_a_host_that_the_others_have_yet_to_hear_of(skein, local_cluster, before):
+    cluster = local_cluster(before + 1)
+    lab = Lender(skein, cluster, *range(before))
+    skein("cluster", "up", lab.write(lab.own, *range(before + 1)), "--here", f"h{before}")
+    wait_until(lambda: [*cluster.folder.glob(f"h{before}/store/runs/*/revision-*")], "a copy")
+    lab.remove(lab.own)
+    cluster.up()
+    assert lab.listed() == {}
+
+
+def test_a_removal_is_not_taken_for_an_earlier_one_that_was_withdrawn(skein, local_cluster):
+    cluster = local_cluster(3)
+    lab = Lender(skein, cluster, 0, 1, 2)
+    lab.up(lab.own, 0)
+    lab.up(lab.lent, 1, 2)
+    lab.remove(lab.lent)
+    skein("cluster", "down", lab.lent)
+    lab.up(lab.own, 1, 2)
+    kill(cluster.pid("h2"))
+    lab.remove(lab.own, INCOMPLETE)
+    cluster.up()
+    assert lab.listed() == {}
 
 
 @pytest.mark.parametrize("is_hidden", [False, True])

@@ -394,7 +394,7 @@ std::string Archive::excerpt(const ObjectKey& key, uint64_t bytes, PacketId pack
   }
 }
 
-void Archive::remove(const std::string& run) {
+void Archive::remove(const std::string& run, const Roll& clients_hosts) {
   const RunView view = view_of(catalog(run), run);
   if (!view.removed) {
     if (view.is_under_way()) refuse_unended(run);
@@ -403,7 +403,7 @@ void Archive::remove(const std::string& run) {
       throw NotSaved(fmt::format("run {} may not have ended: {}", run, silence_of(view.unreachable)));
   }
   if (!is_replicated()) return store_.remove(run);
-  const SaveReport report = replicator_->remove(run);
+  const SaveReport report = replicator_->remove(run, clients_hosts);
   if (report.saved) return;
   throw NotSaved(fmt::format("run {0} {2} ({1}); once they are back, `skein rm {0}` makes sure", run,
                              fmt::join(report.problems, "; "), kPartlyRemoved));

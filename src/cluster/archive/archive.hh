@@ -45,7 +45,8 @@ class Archive final : public Results {
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
   std::optional<PartSource> open_part(const ObjectKey& key, uint64_t bytes) override;
   std::string excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) override;
-  void remove(const std::string& run) override;
+  void remove(const std::string& run) override { remove(run, {}); }
+  void remove(const std::string& run, const Roll& clients_hosts);
 
   Store& store() { return store_; }
   LogEnds& log_ends() { return log_ends_; }

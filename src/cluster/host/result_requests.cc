@@ -42,7 +42,7 @@ struct Answers {
   }
 
   void operator()(const AskRemove& request) const {
-    archive.remove(request.run);
+    archive.remove(request.run, {request.hosts.begin(), request.hosts.end()});
     send(Done{});
   }
 };

@@ -79,7 +79,7 @@ inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
 inline auto fields(AskListOne& m) { return std::tie(m.run); }
 inline auto fields(AskExcerpt& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.packet); }
 inline auto fields(WorkDone& m) { return std::tie(m.stage, m.percent); }
-inline auto fields(AskRemove& m) { return std::tie(m.run); }
+inline auto fields(AskRemove& m) { return std::tie(m.run, m.hosts); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }
 inline auto fields(ObjectInfo& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.digest, m.torn); }
 inline auto fields(ObjectKey& m) { return std::tie(m.run, m.name); }

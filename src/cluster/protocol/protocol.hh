@@ -229,6 +229,7 @@ struct AskExcerpt {
 // Answer: Done.
 struct AskRemove {
   std::string run;
+  std::vector<std::string> hosts;  // Of the client's file, as a Roll has them.
 };
 
 // Answer: Holdings, from this host's store alone.

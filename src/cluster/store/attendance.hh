@@ -11,6 +11,7 @@
 #include "base/scheduler.hh"
 #include "cluster/store/arrival.hh"
 #include "cluster/store/open_mirrors.hh"
+#include "cluster/store/roll.hh"
 
 namespace skein {
 
@@ -25,7 +26,11 @@ enum class Author : uint8_t {
 // bring it back. Thread-safe.
 class Attendance {
  public:
-  explicit Attendance(Scheduler& scheduler) : writing_(scheduler.new_mutex()) {}
+  Attendance(Scheduler& scheduler, Roll cluster)
+      : cluster_(std::move(cluster)), writing_(scheduler.new_mutex()) {}
+
+  // The hosts of its cluster file.
+  const Roll& cluster() const { return cluster_; }
 
   // A host is in a run from before it stores anything of it, until it has stored all that it will.
   void enter(const std::string& run);
@@ -56,6 +61,7 @@ class Attendance {
   OpenMirrors& open_mirrors() { return open_mirrors_; }
 
  private:
+  const Roll cluster_;
   OpenMirrors open_mirrors_;
   std::unique_ptr<Mutex> writing_;
   std::map<std::string, Author> rights_;  // Guarded by `writing_`.

@@ -11,16 +11,28 @@ bool returns_to(const Roll& roll, const Inventory& held) {
 }
 
 bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& held, const std::string& run) {
-  if (roll.empty() || returns_to(roll, held)) return true;
+  if (roll.empty()) return true;
   const auto withdrawn = held.withdrawn.find(run);
-  return roll.contains(entry) &&
-         (withdrawn == held.withdrawn.end() || !std::ranges::includes(withdrawn->second, roll));
+  if (withdrawn != held.withdrawn.end() && std::ranges::includes(withdrawn->second, roll)) return false;
+  return roll.contains(entry) || returns_to(roll, held);
+}
+
+// Hosts that come together may come from another cluster, so they do not count as each other's kin.
+void forget_fellow_travellers(std::vector<std::pair<HostId, Inventory>>& inventories,
+                              const std::vector<std::string>& entries) {
+  Roll arriving;
+  for (const auto& [host, inventory] : inventories) {
+    if (!inventory.kin.empty()) arriving.insert(entries[index_of(host)]);
+  }
+  for (auto& [host, inventory] : inventories)
+    std::erase_if(inventory.kin, [&](const std::string& entry) { return arriving.contains(entry); });
 }
 
 }  // namespace
 
 Removals judge_removals(std::vector<std::pair<HostId, Inventory>>& inventories,
                         const std::vector<std::string>& entries, const std::set<HostId>& lapsed) {
+  forget_fellow_travellers(inventories, entries);
   Removals removals;
   for (const auto& [host, inventory] : inventories) {
     for (const auto& [run, roll] : inventory.rolls) removals.upheld[run].insert(roll.begin(), roll.end());
@@ -29,7 +41,9 @@ Removals judge_removals(std::vector<std::pair<HostId, Inventory>>& inventories,
     if (lapsed.contains(host)) continue;
     const auto weigh = [&, &host = host, &held = inventory](const ObjectKey& key) {
       const auto removal = removals.upheld.find(key.run);
-      if (key.name == kTombstone || removal == removals.upheld.end() ||
+      // Every host has a run's revisions, which are of no use alone.
+      if (key.name == kTombstone || key.name.starts_with(kRevisionPrefix) ||
+          removal == removals.upheld.end() ||
           is_meant_for(removal->second, entries[index_of(host)], held, key.run))
         return;
       removals.overruled[key.run] = host;

@@ -23,7 +23,7 @@ Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Sche
     : store_(store),
       scheduler_(scheduler),
       peers_(store, std::move(network), scheduler),
-      attendance_(scheduler),
+      attendance_(scheduler, everyone()),
       repairing_(scheduler.new_mutex()) {
   attendance_.set_unrescued(store_.unsaved_runs());
 }
@@ -94,10 +94,13 @@ Roll Replicator::everyone() const {
   return {entries.begin(), entries.end()};
 }
 
-SaveReport Replicator::remove(const std::string& run) {
-  store_.remove(run, everyone());
-  SaveReport report = spread(run, {self()}, hosts(),
-                             [&](HostId, Transfer& transfer) { transfer.give_tombstone(run, everyone()); });
+SaveReport Replicator::remove(const std::string& run, Roll roll) {
+  roll.merge(everyone());
+  // So that no host takes it for an earlier removal, which it has withdrawn.
+  roll.insert(roll_entry("(at)", std::to_string(scheduler_.now().count())));
+  store_.remove(run, roll);
+  SaveReport report =
+      spread(run, {self()}, hosts(), [&](HostId, Transfer& transfer) { transfer.give_tombstone(run, roll); });
   report.saved = report.copies == hosts();
   return report;
 }
@@ -188,6 +191,17 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
     if (inventory.witness) catalog.attendees.insert(peers_.name_of(host));
     catalog.lost_disks.erase(roll_entry(peers_.name_of(host), inventory.disk));
   }
+  std::erase_if(catalog.lost_disks, [&](const std::string& entry) {
+    const size_t mark = entry.find(kOlderThan);
+    if (mark == std::string::npos) return false;
+    bool has_answered = false;
+    for (const auto& [host, inventory] : inventories) {
+      if (roll_entry(peers_.name_of(host), "") != entry.substr(0, mark)) continue;
+      if (inventory.disk < entry.substr(mark + 1)) return true;
+      has_answered = true;
+    }
+    return !has_answered;
+  });
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);
   return catalog;
@@ -211,7 +225,7 @@ bool Replicator::fetch(const Holding& holding) {
   const ObjectKey& key = holding.info.key;
   if (key.name == kTombstone) {
     try {
-      store_.remove(key.run, holding.roll);
+      store_.remove(key.run, holding.roll, everyone());
       return true;
     } catch (const std::system_error&) {
       return false;

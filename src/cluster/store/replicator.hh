@@ -73,7 +73,8 @@ class Replicator {
   std::optional<std::string> read(const Holding& holding);
   // Removes the run on every host that answers. It is `saved` only if that is all of them; the others learn
   // of it when they repair.
-  SaveReport remove(const std::string& run);
+  // `roll` has the hosts of the client's file, which may be newer than this host's.
+  SaveReport remove(const std::string& run, Roll roll = {});
 
   // Applies tombstones, and brings every object back to three copies, here first. At start-up, call it with
   // `scrub`, which reads all local objects, while serve() is already answering. Without, call it every few

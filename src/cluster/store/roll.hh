@@ -15,6 +15,10 @@ namespace skein {
 using Roll = std::set<std::string>;
 using RollsByRun = std::map<std::string, Roll>;
 
+// For a host that is down, a roll of disks has this and a time, written as a disk's identity is. Its disk is
+// lost only if it turns up with a newer one: most such hosts stay down.
+inline constexpr char kOlderThan = '<';
+
 inline std::string roll_entry(const std::string& name, const std::string& trait) {
   return name + ' ' + trait;
 }

@@ -160,7 +160,8 @@ class Store {
   std::unique_ptr<DiskLock> lock_revisions();
 
   // Leaves a tombstone and deletes the rest, on a full disk too. The run takes no more objects.
-  void remove(const std::string& run, const Roll& roll = {});
+  // An empty tombstone counts for every host, so a roll that lacks some of `cluster` must fit the disk.
+  void remove(const std::string& run, const Roll& roll = {}, const Roll& cluster = {});
   bool is_removed(const std::string& run);
   Roll roll_of(const std::string& run);
   // Adds those hosts to the run's tombstone, if there is one and the disk allows.

@@ -36,7 +36,7 @@ class StoreNetwork {
   virtual std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) = 0;
   // As each host last told. One that has not is taken to share a disk with those at its address.
   virtual StoreSites sites() const = 0;
-  // The identities of this host's disk, and of those of the hosts that have been answering.
+  // The identities of this host's disk, and of the others. See kOlderThan.
   virtual Roll disks() const { return {}; }
   // Whether some peer, when last heard, had a cluster file without this host.
   virtual bool is_disowned() const { return false; }

@@ -78,12 +78,15 @@ void Store::adopt_old_tombstones() {
   }
 }
 
-void Store::remove(const std::string& run, const Roll& roll) {
+void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster) {
   if (!is_run_name(run)) throw StoreError(run + " cannot name a run");
   {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
     add_to_roll(run, roll);
     const bool was_removed = is_removed(run);
+    if (!was_removed && !roll.empty() && !std::ranges::includes(roll, cluster))
+      throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
+                              "note the removal of " + run);
     const auto leave_tombstone = [&] {
       disk_->make_folder(kRemovedFolder);
       try {
@@ -169,10 +172,16 @@ void Store::widen_removal(const std::string& run, const Roll& roll) {
 void Store::withdraw_removal(const std::string& run, const Roll& seen) {
   const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
   if (!is_removed(run) || roll_of(run) != seen) return;
-  disk_->make_folder(kWithdrawnFolder);
-  disk_->rename(path_in(kRemovedFolder, run), path_in(kWithdrawnFolder, run));
+  try {
+    disk_->make_folder(kWithdrawnFolder);
+    disk_->rename(path_in(kRemovedFolder, run), path_in(kWithdrawnFolder, run));
+    disk_->sync_folder(kWithdrawnFolder);
+  } catch (const std::system_error& error) {
+    if (!is_disk_full(error)) throw;
+    disk_->remove(path_in(kRemovedFolder, run));
+  }
   // A tombstone that came back would delete the copies that are made from now on.
-  for (const char* const folder : {kWithdrawnFolder, kRemovedFolder, ""}) disk_->sync_folder(folder);
+  for (const char* const folder : {kRemovedFolder, ""}) disk_->sync_folder(folder);
 }
 
 RollsByRun Store::withdrawn_removals(std::string_view run) {

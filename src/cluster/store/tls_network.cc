@@ -1,15 +1,26 @@
 #include "cluster/store/tls_network.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/transport/codec.hh"
 
 namespace skein {
+namespace {
+
+std::string any_disk_from_before_now() {
+  const Nanos now = std::chrono::system_clock::now().time_since_epoch();
+  return fmt::format("{}{:016x}", kOlderThan, now.count());
+}
+
+}  // namespace
 
 TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder,
                        const std::string& disk)
     : cluster_(std::move(cluster)), dialer_(std::move(credentials)) {
   for (const HostSpec& host : cluster_.hosts) {
+    disks_[names_.size()] = any_disk_from_before_now();
     names_.push_back(host.name);
     addresses_.push_back(machine_of(host));
     roll_entries_.push_back(roll_entry(host));
@@ -32,7 +43,8 @@ std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) tr
   return channel;
 } catch (const WireError&) {
   const std::lock_guard lock(mutex_);
-  disks_.erase(index_of(host));
+  if (std::string& disk = disks_[index_of(host)]; !disk.starts_with(kOlderThan))
+    disk = any_disk_from_before_now();
   throw;
 }
 

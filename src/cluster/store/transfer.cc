@@ -258,10 +258,10 @@ void Transfer::send_object(const ObjectKey& key) {
   }
 }
 
-void Transfer::accept(const StoreMessage& offer) {
+void Transfer::accept(const StoreMessage& offer, const Roll& cluster) {
   const ObjectInfo& offered = offer.info;
   const ObjectKey& key = offered.key;
-  if (key.name == kTombstone) return store_.remove(key.run, roll_in(offer.text));
+  if (key.name == kTombstone) return store_.remove(key.run, roll_in(offer.text), cluster);
   const std::optional<ObjectInfo> held = store_.find(key);
   if (held && (*held == offered || held->supersedes(offered)) && store_.verify(key)) return;
   const auto room = store_.reserve_room(offered, offer.spare);
@@ -272,7 +272,7 @@ void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
   if (request.kind == Kind::kEcho) return send(request);
   if (request.kind == Kind::kGet) return send_object(request.info.key);
   if (request.kind == Kind::kCloseMirrors) return attendance.open_mirrors().close(std::string(request.text));
-  if (request.kind == Kind::kOffer) return accept(request);
+  if (request.kind == Kind::kOffer) return accept(request, attendance.cluster());
   if (request.kind != Kind::kList && request.kind != Kind::kYield && request.kind != Kind::kYieldToAttendee)
     throw WireError("a store message is out of turn");
   const auto will_read = [this](const ObjectKey& key, uint64_t bytes) {

@@ -103,7 +103,7 @@ class Transfer {
   void answer(const StoreMessage& request, Attendance& attendance);
   void send_inventory(const Inventory& inventory);
   void offer(const ObjectInfo& info, uint64_t spare, const std::function<void()>& send_content);
-  void accept(const StoreMessage& offer);
+  void accept(const StoreMessage& offer, const Roll& cluster);
   // Throws unless what `keep` was given is the object that it returns.
   ObjectInfo download(const ObjectKey& key, const std::function<void(std::string_view)>& keep);
   void send_object(const ObjectKey& key);

@@ -11,6 +11,7 @@
 #include "cluster/archive/folders.hh"
 #include "cluster/host/whereabouts.hh"
 #include "cluster/store/layout.hh"
+#include "cluster/store/tls_network.hh"
 #include "tools/client/cluster_origin.hh"
 #include "tools/client/host_process.hh"
 
@@ -189,13 +190,17 @@ bool is_other_clusters(const fs::path& data, const Cluster& cluster) {
   return !within.empty() && *within.begin() != ".." && *within.begin() != own.filename();
 }
 
-void forget_nameless_removals(const HostSpec& host) {
+void withdraw_removals(const HostSpec& host) {
   const fs::path removed = host.data / "store" / kRemovedFolder;
   if (!fs::exists(removed) || living_owner(host.data)) return;
   const FileDescriptor claim = claim_data_folder(host.data);
   for (const fs::path& tombstone : fs::directory_iterator(removed)) {
-    std::error_code unreadable;
-    if (fs::file_size(tombstone, unreadable) == 0 || unreadable) fs::remove(tombstone);
+    const std::vector<std::string> roll = read_origin(tombstone);
+    if (!roll.empty() && std::ranges::count(roll, roll_entry(host)) == 0) continue;
+    std::error_code no_room;
+    fs::create_directory(host.data / "store" / kWithdrawnFolder, no_room);
+    fs::rename(tombstone, host.data / "store" / kWithdrawnFolder / tombstone.filename(), no_room);
+    if (no_room) fs::remove(tombstone);
   }
   sync_path(removed);
 }

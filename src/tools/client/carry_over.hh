@@ -17,9 +17,10 @@ void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host,
 // Whether a data folder lies in that of another cluster file which was sent here.
 bool is_other_clusters(const std::filesystem::path& data, const Cluster& cluster);
 
-// For a host that joins a cluster. A tombstone that names no hosts may be another cluster's, and the others
-// will tell it again what was removed from this one.
-void forget_nameless_removals(const HostSpec& host);
+// For a host that joins a cluster. What it has removed may have been removed from another, and the others
+// will tell it again what was removed from this one. It keeps the removals that it made at another address,
+// since it may only have moved.
+void withdraw_removals(const HostSpec& host);
 
 // Notes beside the host's data folder which cluster it is of. Throws InputError if it has the runs of
 // another, whose keys this one's have not replaced.

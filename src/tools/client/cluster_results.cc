@@ -6,6 +6,7 @@
 
 #include "cluster/archive/archive.hh"
 #include "cluster/store/replicator.hh"
+#include "cluster/store/tls_network.hh"
 #include "tools/client/other_sides.hh"
 
 namespace skein {
@@ -82,8 +83,10 @@ void add_further_runs(Listing& listing, const Listing& other) {
 
 }  // namespace
 
-ClusterResults::ClusterResults(HostDirectory directory, std::vector<size_t> hosts)
-    : ClusterResults(calls_through(std::move(directory)), std::move(hosts), system_scheduler()) {}
+ClusterResults::ClusterResults(const HostDirectory& directory, std::vector<size_t> hosts)
+    : ClusterResults(calls_through(directory), std::move(hosts), system_scheduler()) {
+  for (const HostSpec& host : directory.cluster().hosts) roll_.push_back(roll_entry(host));
+}
 
 ClusterResults::ClusterResults(const HostDirectory& directory, const std::vector<Reply>& replies)
     : ClusterResults(directory, those_that_answered(replies)) {
@@ -173,7 +176,7 @@ void ClusterResults::remove(const std::string& run) {
   try {
     try_hosts(hosts_, [&](size_t host) {
       try {
-        ask<Done>(host, AskRemove{run});
+        ask<Done>(host, AskRemove{run, roll_});
         return true;
       } catch (const std::runtime_error& error) {
         if (!partly && std::string_view{error.what()}.find(kPartlyRemoved) != std::string_view::npos)

@@ -18,7 +18,7 @@ class ClusterResults final : public Results {
 
   ClusterResults(Call call, std::vector<size_t> hosts, Scheduler& scheduler)
       : call_(std::move(call)), hosts_(std::move(hosts)), scheduler_(scheduler) {}
-  ClusterResults(HostDirectory directory, std::vector<size_t> hosts);
+  ClusterResults(const HostDirectory& directory, std::vector<size_t> hosts);
   // Uses the hosts that answered.
   ClusterResults(const HostDirectory& directory, const std::vector<Reply>& replies);
 
@@ -56,7 +56,8 @@ class ClusterResults final : public Results {
   std::vector<size_t> hosts_;  // The last one that served comes first.
   Scheduler& scheduler_;
   std::vector<Reply> replies_;  // If it was given them.
-  std::set<size_t> silent_;     // Those that did not answer the latest request.
+  std::vector<std::string> roll_;
+  std::set<size_t> silent_;  // Those that did not answer the latest request.
 };
 
 }  // namespace skein

@@ -54,7 +54,7 @@ bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
   const fs::path log = log_of(host);
   fs::create_directories(log.parent_path());
   mark_data_folder(cluster, host);
-  if (arrival.is_joining) forget_nameless_removals(host);
+  if (arrival.is_joining) withdraw_removals(host);
   const FileDescriptor nothing{::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"};
   const FileDescriptor output = open_host_log(log);
   const fs::path written = fmt::format("/proc/self/fd/{}", output.get());

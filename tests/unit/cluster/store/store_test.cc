@@ -188,6 +188,14 @@ TEST_F(OneStore, RemovingARunWritesNoByte) {
   EXPECT_TRUE(Store{folder_.path()}.is_removed("run-1"));
 }
 
+TEST_F(OneStore, ATombstoneThatIsNotMeantForEveryHostIsNotLeftWithoutItsRoll) {
+  const FileSizeLimit limit{0};
+  EXPECT_THROW(store_.remove("run-1", {"a"}, {"a", "b"}), std::system_error);
+  EXPECT_FALSE(store_.is_removed("run-1"));
+  store_.remove("run-1", {"a", "b"}, {"a", "b"});
+  EXPECT_TRUE(store_.is_removed("run-1"));
+}
+
 TEST(StoreMessage, SurvivesMutation) {
   expect_survives_mutation(encode(StoreMessage{StoreMessage::Kind::kOffer, {kPartKey, 5, 6, true}}),
                            decode_store_message);
