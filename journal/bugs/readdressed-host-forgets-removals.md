@@ -6,6 +6,6 @@
 
 **Cause.** `up` took the host for a newcomer, and emptied its `removed/`.
 
-**Fix.** Tombstones [that name their hosts](../whose-removal.md) are no longer forgotten.
+**Fix.** A joining host keeps the tombstones [that name it](../whose-removal.md) at another address.
 
 **Test.** `test_a_removal_outlasts_the_edit_of_an_address`.

@@ -12,6 +12,6 @@ Comparing a disk's age with the run's start needs no note, but trusts two machin
 
 **Cost.** After a power cut, a run that has lost one host's disk stays `not saved` if any other disk of the cluster is lost too. That cannot be told from the case above. `fetch --revision latest` reads it.
 
-**Limit.** A host that comes up only after every holder has died is in no note.
+**A fault of that fix.** It [left hosts that were down out of the notes](lone-stale-holder-writes-another-result.md) altogether.
 
 **Test.** `test_hosts_that_died_first_write_no_other_result` in `tests/system/test_lost_holders.py`.
