@@ -49,7 +49,7 @@ def test_what_lent_hosts_removed_is_not_removed_when_they_return(skein, coming_b
 
 
 class SplitCluster:
-    """Has saved a run. Its file then keeps h0, and the other hosts serve under another, which removes the run."""
+    """Has saved a run. Its file keeps h0, and the others serve under a second, which removes the run."""
 
     def __init__(self, skein, cluster):
         self.cluster = cluster
