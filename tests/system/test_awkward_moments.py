@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.program import DEGRADED, FINISHED, INCOMPLETE, LATE
 from support.scenario import scenario
+from support.threads import wait_for_cores_s
 from support.trial import Trial, assert_fresh_run_works
 
 pytestmark = pytest.mark.faults
@@ -49,12 +50,26 @@ def test_a_host_that_dies_as_a_run_ends_costs_no_result(machines, victim, after_
     trial.check(result)
 
 
+def wait_until_awake_for(seconds, cluster, names):
+    """Silence counts only while the thread that judges it is not itself waiting for a core."""
+
+    def awake():
+        now = time.monotonic()
+        return [now - wait_for_cores_s(cluster.hosts[name].process.pid, "mesh-heartbeat") for name in names]
+
+    began = awake()
+    while (left := seconds - min(now - then for now, then in zip(awake(), began))) > 0:
+        time.sleep(left)
+
+
 @pytest.mark.parametrize("seconds", [1.7, 1.95, 2.05, 2.3])
 def test_a_pause_near_the_limit_is_either_late_or_a_loss(machines, seconds):
     cluster = machines(3)
     trial = Trial(cluster, 7).wait_for_traffic()
     victim = trial.random.choice(cluster.names)
     trial.pause([victim], seconds)
+    if seconds >= 2.1:
+        wait_until_awake_for(seconds, cluster, [name for name in cluster.names if name != victim])
     trial.resume()
     result = trial.finish((LATE, DEGRADED))
     trial.check(result)

@@ -59,31 +59,30 @@ def test_hosts_without_a_copy_name_those_that_they_need(machines):
     assert fetch(cluster, run) == file_digests(told.folder)
 
 
+def run_through_a_partition(cluster, near, far, expect):
+    """Each side is stopped by itself, since a run of some seconds may be over before the cut."""
+    trial = Trial(cluster, 600).wait_for_traffic()
+    cluster.network.cut([*near, "client"], far)
+    trial.run.signal(signal.SIGINT)
+    cluster.skein.prefix = cluster.network.on(far[0])
+    cluster.skein("stop", *cluster.options, expect=None)
+    told = trial.finish(expect)
+    wait_until(lambda: states(cluster) == {told.summary["run"]: "unknown"}, "the far side to end")
+    cluster.network.heal()
+    return told
+
+
 def test_the_far_side_of_a_partition_makes_no_result_of_its_own(machines):
     """It has hosts enough for three copies."""
     cluster = machines(6)
-    near, far = ["h0", "h1", "h2"], ["h3", "h4", "h5"]
-    trial = Trial(cluster, 4).wait_for_traffic()
-    cluster.network.cut([*near, "client"], far)
-    told = trial.finish(DEGRADED)
+    told = run_through_a_partition(cluster, ["h0", "h1", "h2"], ["h3", "h4", "h5"], DEGRADED)
     run = told.summary["run"]
-
-    cluster.skein.prefix = cluster.network.on(far[0])
-    wait_until(lambda: states(cluster) == {run: "unknown"}, "the far side to end")
-    cluster.network.heal()
     assert fetch(cluster, run) == file_digests(told.folder)
 
 
 def test_a_majority_without_the_client_makes_no_result_until_the_sides_meet(machines):
     cluster = machines(5)
-    near, far = ["h0", "h1"], ["h2", "h3", "h4"]
-    trial = Trial(cluster, 4).wait_for_traffic()
-    cluster.network.cut([*near, "client"], far)
-    run = trial.finish(INCOMPLETE).summary["run"]
-
-    cluster.skein.prefix = cluster.network.on(far[0])
-    wait_until(lambda: states(cluster) == {run: "unknown"}, "the far side to end")
-    cluster.network.heal()
+    run = run_through_a_partition(cluster, ["h0", "h1"], ["h2", "h3", "h4"], INCOMPLETE).summary["run"]
     from_afar = fetch(cluster, run)
     cluster.skein.prefix = cluster.network.on("client")
     assert fetch(cluster, run) == from_afar

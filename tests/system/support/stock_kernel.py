@@ -17,6 +17,9 @@ MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth", "overlay")
 MODULES += ("bridge", "tun", "crc32c_generic", "nft_chain_nat", "nft_masq", "nft_ct", "nft_socket")
 MODULES += ("nf_conntrack_netlink",)
 USER = 1000
+# An emulated core needs half its time for a run with no traffic, so on a busy machine the run would stop as
+# behind. A guest that takes its counter for one of 12 GHz has a clock that is three to six times as slow.
+SLOW_CLOCK = "tsc_early_khz=12000000 tsc=reliable clocksource=tsc"
 
 INIT = f"""#!/busybox sh
 /busybox mount -t proc proc /proc
@@ -126,7 +129,14 @@ def run_as_ordinary_user(script, folder, apparmor_profiles=()):
     machine = "-accel tcg,thread=multi -cpu max -smp 3 -m 2G -nographic -no-reboot -nic none"
     console = _output(
         *("qemu-system-x86_64", *machine.split()),
-        *("-kernel", kernel, "-initrd", folder / "initrd", "-append", "console=ttyS0 quiet panic=-1"),
+        *(
+            "-kernel",
+            kernel,
+            "-initrd",
+            folder / "initrd",
+            "-append",
+            f"console=ttyS0 quiet panic=-1 {SLOW_CLOCK}",
+        ),
         *(
             word
             for tag, how in shares.items()

@@ -18,5 +18,14 @@ def threads_of(pid):
     return threads
 
 
+def wait_for_cores_s(pid, name):
+    """For how long the thread of that name has been ready to run, and has not. Some kernels count nothing."""
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (task / "comm").read_text().strip() == name:
+                return int((task / "schedstat").read_text().split()[1]) / 1e9
+    return 0
+
+
 def cores_of(threads):
     return set().union(*(thread.cores for thread in threads))
