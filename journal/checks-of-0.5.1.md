@@ -63,9 +63,9 @@ Half of the finds in the fixes were caused by them. Five finds had one cause, wh
 - With every disk read-only, and sound pieces on different hosts, `fetch` fails.
 - New keys with both a moved and a recreated folder, across an interrupted `up`, started hosts empty with status 0.
 - After a restore of 1,246 runs, `up` was still copying at 150 s.
-- Near one run's end, `status` showed the larger side as down.
+- Near one run's end, `status` showed the larger side as down. That has since been [fixed](bugs/slow-status-has-the-larger-side-down.md).
 - A trace's uplink rate of 0 hides the hole that follows in its downlink too.
-- Beside a load of over 100, the emulated guest of `test_stock_kernel.py` fell 5 s behind with no traffic: empty windows alone keep its worker over half busy. `test_a_pause_near_the_limit_is_either_late_or_a_loss[2.3]` failed once under load too.
+- Beside a load of over 100, the emulated guest of `test_stock_kernel.py` fell 5 s behind with no traffic: empty windows alone keep its worker over half busy. `test_a_pause_near_the_limit_is_either_late_or_a_loss[2.3]` failed once under load too. [The tests were at fault](bugs/three-tests-failed-under-outside-load.md).
 
 ## The fourth checks
 
