@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the copy until the run ends. The pipes of an application that has ended therefore stay open that long.
 
-**What failed.** To stay within the limit on open files, the relay at first watched how high its descriptors' numbers had got. Closing some leaves holes, so it ran out with 300 applications. It now counts them.
+**What failed.** To stay within the limit on open files, the relay at first watched how high its descriptors' numbers had got. That [could lose all output](relay-dies-of-its-inlets.md).
 
-**Tests.** `test_that_holds_for_a_program_that_outlives_its_shell` and `test_output_needs_no_more_open_files_than_a_run_is_admitted_with` in `tests/system/test_standard_streams.py`.
+**Test.** `test_that_holds_for_a_program_that_outlives_its_shell` in `tests/system/test_standard_streams.py`.

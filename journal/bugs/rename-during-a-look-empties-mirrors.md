@@ -8,8 +8,10 @@
 
 **Fix.** If a walk lacks the inode of a file that the last look had, the folder is walked again. The look is the second walk, with whatever only the first has of those files. A file that has moved on since the look is known by its inode, size and time.
 
+At first a file that was put back could displace another, when two were rotated during the second walk. A second check by a model lost 29 MB that way. The displaced one now goes back to its own first name too.
+
 Keeping a missing file for one more look was weighed, and not built. It would delay each new version of a checkpoint.
 
 **Cost.** A look after a removal takes twice as long. A file that is renamed during both walks is still sent again, and so is one that grows and is renamed twice within a turn.
 
-**Tests.** `FileTailTest.WhatIsRenamedDuringALookIsInItUnderSomeName` and `FileTailTest.AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy`.
+**Tests.** `FileTailTest.WhatIsRenamedDuringALookIsInItUnderSomeName`, `FileTailTest.FilesThatAreRotatedDuringALookAreAllInIt` and `FileTailTest.AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy`.

@@ -3,7 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <unordered_map>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 #include "base/long_path.hh"
@@ -70,9 +72,14 @@ Versions versions_with_the_renamed(const fs::path& folder, const FolderLook& las
   Versions first = versions_under(folder, last);
   if (missing_from(first, last).empty()) return first;
   Versions second = versions_under(folder, last);
-  const std::unordered_set<uint64_t> missing = missing_from(second, last);
-  for (const auto& [path, version] : first) {
-    if (missing.contains(version.inode) && !is_in_the_way(second, path)) second[path] = version;
+  std::unordered_map<uint64_t, Versions::const_iterator> unused;  // By inode.
+  for (auto file = first.begin(); file != first.end(); ++file) unused[file->second.inode] = file;
+  for (uint64_t inode : missing_from(second, last)) {
+    // After a rotation its first path has another file, which then goes back to its own.
+    while (const auto found = unused.extract(inode)) {
+      const auto& [path, version] = *found.mapped();
+      if (!is_in_the_way(second, path)) inode = std::exchange(second[path], version).inode;
+    }
   }
   return second;
 }

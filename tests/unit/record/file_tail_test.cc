@@ -300,6 +300,28 @@ TEST_F(FileTailTest, WhatIsRenamedDuringALookIsInItUnderSomeName) {
   }
 }
 
+// Each takes the next one's name. The removal makes the look a double one.
+TEST_F(FileTailTest, FilesThatAreRotatedDuringALookAreAllInIt) {
+  constexpr int kRounds = 200, kRotated = 3;
+  const auto call = [&](int number) { return files_ / ("call." + std::to_string(number)); };
+  for (int count = 0; count < 2 * kRounds; ++count) append("frame" + std::to_string(count), "x");
+  for (int count = 0; count < kRotated; ++count) append(call(count).filename(), "sound");
+  look();
+  for (int round = 0; round < kRounds; ++round) {
+    std::filesystem::remove(files_ / ("frame" + std::to_string(round)));
+    const std::jthread application([&] {
+      std::this_thread::sleep_for(std::chrono::microseconds{round * 15});
+      for (int at = round + kRotated; at > round; --at) std::filesystem::rename(call(at - 1), call(at));
+    });
+    const std::shared_ptr<const FolderLook> seen = look();
+    std::set<uint64_t> inodes;
+    for (const auto& [path, version] : seen->files) {
+      if (path.starts_with("call")) inodes.insert(version.inode);
+    }
+    ASSERT_EQ(inodes.size(), kRotated) << round;
+  }
+}
+
 TEST_F(FileTailTest, AFileThatIsReplacedAfterEveryLookIsSentAtItsOwnLength) {
   append("state", "0");
   for (size_t count = 1; count < 6; ++count) {
