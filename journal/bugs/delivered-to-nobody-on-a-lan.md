@@ -23,13 +23,15 @@ Catching up now empties every learned entry. It also comes later. The kernel rep
 
 **What failed.** At first a device that came up late in a round put the gate back on its short path. The round failed unseen, the next packet's question was answered at once, and 300 discarded packets took that answer for theirs. A stream under random downs and ups, compared with what sockets got, showed it. The gate now stays on the long path while a search is open, and tells rounds apart by the kernel's count of questions.
 
+An independent check found two more faults of the first form. Packets for a port that the endpoint forwards shared the fate of a search that another packet had caused, so connection tracking is now asked about each flow, on every LAN. A policy route or a wildcard proxy for only some ports of an address that nobody has is still not followed. And each packet cost up to four questions while a member was down, which put 40,000 a second 2 s late. The gate now remembers what it has learned of each address, until there is news or for a second.
+
 | weighed, and not built | |
 |---|---|
 | Refusing whatever has not answered yet | That also refuses a machine that has moved and only listens |
 | Holding the packet until there is an answer | The row would be true by construction. But the wait would count as lateness, senders would get no "host unreachable", and a program's own redirection would break |
 | Asking about every packet for a device | Each would cost three netlink requests, on a LAN where nothing is wrong |
 
-**Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs three netlink requests a second. Under `nat`, each packet costs one while fewer cables are up than there have been. Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
+**Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs four netlink requests a second, and a packet that waits for a search costs one. Every LAN has a socket for connection tracking, whose module the kernel loads. Under `nat`, each packet costs one while fewer cables are up than there have been. Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
 
 **What `delivered` does not say.** A member's own kernel can drop a packet. So can the endpoint's: about one stream in ten lost one packet as a round failed. From our memory of its source, the kernel empties the old round's queue only after it has sent the errors, and so takes a new packet with it. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
 

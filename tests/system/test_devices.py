@@ -493,6 +493,17 @@ def test_what_a_failed_search_discards_is_not_delivered_though_the_next_succeeds
     assert (ends[0], ends[-1]) == ("eth0_down", "delivered")
 
 
+def test_a_forwarded_port_is_delivered_while_the_endpoint_asks_for_its_address(any_user):
+    skein = any_user
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    rules = """add table ip own; add chain ip own ports { type nat hook prerouting priority -100; };
+        add rule ip own ports ip daddr 10.16.0.77 udp sport 8 dnat to 10.16.0.2"""
+    on(skein, "a", "nft", rules)
+    for port in 7, 8, 8:
+        send(skein, "v", (port, 7000), ["10.16.0.77"], 1)
+    assert ends_of_datagrams(skein, run) == ["no_route", "delivered", "delivered"]
+
+
 def test_what_the_endpoint_deals_with_itself_is_delivered(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")

@@ -16,10 +16,12 @@ void require_open_files(const Scenario& scenario, const Placement& placement, Ho
   const auto endpoints = static_cast<rlim_t>(std::ranges::count(placement.host_of_endpoint, host));
   const auto apps = static_cast<rlim_t>(std::ranges::count(
       scenario.apps, host, [&](const App& app) { return placement.host_of_endpoint[app.endpoint]; }));
-  rlim_t devices = 0;  // The host has two sockets of each, and the counts of their LAN.
-  for (size_t endpoint = 0; endpoint < scenario.endpoints.size(); ++endpoint)
-    devices += placement.host_of_endpoint[endpoint] == host ? scenario.endpoints[endpoint].devices.size() : 0;
-  const rlim_t needed = kForTheRest + std::max(4 * endpoints + 3 * devices + apps, 4 * apps);
+  rlim_t of_lans = 0;  // The host has two sockets of each device, and three files of their LAN.
+  for (size_t endpoint = 0; endpoint < scenario.endpoints.size(); ++endpoint) {
+    const size_t devices = scenario.endpoints[endpoint].devices.size();
+    if (placement.host_of_endpoint[endpoint] == host && devices > 0) of_lans += 2 * devices + 3;
+  }
+  const rlim_t needed = kForTheRest + std::max(4 * endpoints + of_lans + apps, 4 * apps);
   rlimit limit{};
   check_call(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on open files");
   if (needed <= limit.rlim_max) return;

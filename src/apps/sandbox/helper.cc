@@ -72,8 +72,9 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
       to_helper.send(kPacketSocket, {sockets.tap.get()});
     }
     channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-    if (sockets.counts) channel.send({}, {sockets.counts.get(), sockets.sockets.get()});
-    if (sockets.connections) hand_over(sockets.connections);
+    files = {sockets.counts.get(), sockets.sockets.get()};
+    if (sockets.connections) files.push_back(sockets.connections.get());
+    if (sockets.counts) channel.send({}, files);
     for (size_t at = 0; const StationSockets& device : sockets.devices)
       channel.send({{"interface", made.on_lan[at++].interface}}, {device.probe.get(), device.listener.get()});
     if (made.rank == 0) to_helper.send({}, {made.network.get()});

@@ -143,8 +143,7 @@ void apply(const std::string& changes) try {
                    message(NFNL_MSG_BATCH_BEGIN, 0, "") + changes + message(NFNL_MSG_BATCH_END, 0, ""),
                    "set up NAT");
   // Without such answers, a packet's row could not say that its device refused it.
-  raw_netlink::ask(NETLINK_NETFILTER, message(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS, 0, ""),
-                   "ask the NAT about its connections");
+  require_answers_on_connections();
 } catch (const std::system_error& error) {
   throw std::runtime_error(
       fmt::format("{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq, nft_ct, "
@@ -154,6 +153,12 @@ void apply(const std::string& changes) try {
 
 }  // namespace
 }  // namespace nft
+
+void require_answers_on_connections() {
+  raw_netlink::ask(NETLINK_NETFILTER,
+                   nft::message(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS, 0, ""),
+                   "ask the NAT about its connections");
+}
 
 void translate_addresses_of(int lan) { nft::apply(nft::nat_rules(lan)); }
 

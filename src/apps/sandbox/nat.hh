@@ -11,4 +11,7 @@ void translate_addresses_of(int lan);
 // does.
 void translate_to_alias(int lan, int link, const StationAlias& alias);
 
+// Throws std::system_error if the kernel does not say what it has translated.
+void require_answers_on_connections();
+
 }  // namespace skein

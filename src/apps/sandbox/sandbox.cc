@@ -131,11 +131,12 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
   Router& router = routers_.emplace_back();
   router.endpoint = asked.endpoint;
+  router.has_nat = asked.has_nat;
   if (asked.devices.empty()) return;
   Channel::Message own = receive_step(*channel_);
   LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};
   router.sockets = std::move(own.files.at(1));
-  if (asked.has_nat) router.connections = receive_file(*channel_);
+  if (own.files.size() > 2) router.connections = std::move(own.files[2]);
   while (listeners.size() < asked.devices.size()) {
     Channel::Message device = receive_step(*channel_);
     router.devices.push_back({std::move(device.files.at(0)), device.body.at("interface").get<int>()});
@@ -233,11 +234,6 @@ InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) con
 
 InterfaceState Sandbox::bridge_of(uint32_t station) const noexcept {
   return state_of_interface(probes_[station].socket, kLanBridge);
-}
-
-bool Sandbox::has_nat(uint32_t station) const {
-  const std::lock_guard lock{asking_router_};
-  return static_cast<bool>(routers_[station].connections);
 }
 
 std::string Sandbox::ask_of_sockets(uint32_t station, std::string_view request) const {

@@ -105,7 +105,7 @@ class Sandbox {
   // It counts as down while its port is.
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
   InterfaceState bridge_of(uint32_t station) const noexcept;
-  bool has_nat(uint32_t station) const;  // False until it has a LAN.
+  bool has_nat(uint32_t station) const noexcept { return routers_[station].has_nat; }
   // Its kernel's answer to a request of NETLINK_SOCK_DIAG, or its NAT's to one of NETLINK_NETFILTER. Empty if
   // there is none.
   std::string ask_of_sockets(uint32_t station, std::string_view request) const;
@@ -149,6 +149,7 @@ class Sandbox {
 
   struct Router {
     uint32_t endpoint = 0;
+    bool has_nat = false;
     std::vector<Probe> devices;
     std::vector<int> ports;               // Theirs.
     FileDescriptor sockets, connections;  // Under `asking_router_`.

@@ -80,6 +80,15 @@ FileDescriptor open_probe(int protocol = NETLINK_ROUTE) {
   return {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol), "open a socket"};
 }
 
+// Empty if the kernel does not answer. A request would then have it look for a module each time.
+FileDescriptor open_connections_probe() try {
+  require_answers_on_connections();
+  return open_probe(NETLINK_NETFILTER);
+} catch (const std::system_error& error) {
+  if (error.code() == std::errc::too_many_files_open) throw;
+  return {};
+}
+
 // Adds the next. The calling thread is in the router's network namespace before and after.
 StationSockets add_device(Station& router, int bridge) {
   constexpr uint32_t kMoreThanStations = 1 << 16;
@@ -149,7 +158,7 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   if (!sockets.devices.empty()) {
     sockets.counts = open_interface_counts();
     sockets.sockets = open_probe(NETLINK_SOCK_DIAG);
-    if (station.has_nat) sockets.connections = open_probe(NETLINK_NETFILTER);
+    sockets.connections = open_connections_probe();
   }
   if (owner != nullptr ? owner->has_nat : station.has_nat) {
     for (const StationAlias& alias : station.aliases)
@@ -185,7 +194,7 @@ std::vector<FileDescriptor> open_router_probes(const Station& station) {
     enter_network(station.network);
     std::vector<FileDescriptor> probes;
     probes.push_back(open_probe(NETLINK_SOCK_DIAG));
-    if (station.has_nat) probes.push_back(open_probe(NETLINK_NETFILTER));
+    if (FileDescriptor connections = open_connections_probe()) probes.push_back(std::move(connections));
     return probes;
   };
   return std::async(std::launch::async, open_there).get();

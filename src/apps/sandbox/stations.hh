@@ -31,7 +31,7 @@ struct StationSockets {
   FileDescriptor tap;          // If it is steered.
   FileDescriptor counts;       // Of its namespace's interfaces, if it has devices.
   FileDescriptor sockets;      // Of NETLINK_SOCK_DIAG, if it has devices.
-  FileDescriptor connections;  // Of NETLINK_NETFILTER, if they are behind NAT.
+  FileDescriptor connections;  // Of NETLINK_NETFILTER, if it has devices and the kernel answers.
   std::vector<StationSockets> devices;
 };
 
@@ -42,7 +42,7 @@ struct StationSockets {
 std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
                                    const std::function<void(const Station&, const StationSockets&)>& made);
 
-// For a station without devices, what it lacks of StationSockets: `sockets`, and `connections` if it has NAT.
+// For a station without devices, what it lacks of StationSockets: `sockets`, and `connections` if any.
 std::vector<FileDescriptor> open_router_probes(const Station& station);
 
 // Adds those parts that are missing. Call it in the station's network namespace, with its interface up.

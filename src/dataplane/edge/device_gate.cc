@@ -43,7 +43,7 @@ void DeviceGate::forget_old_answers(RunTime now) {
   constexpr Nanos kAskEvery = std::chrono::seconds{1};
   if (now < found_until_) return;
   found_until_ = now + kAskEvery;
-  found_.reset();
+  prospects_.clear();
   std::erase_if(searches_, [&](const auto& each) {
     each.second->look(now);
     return each.second->is_over();
@@ -66,12 +66,10 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
   return receiver;
 }
 
-// A port of a program's own takes everything.
-Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {
-  if (is_device(place))
-    return refusal_by(sandbox_.interface_of_device(station_, place - LanPlace::kFirstDevice), bytes);
-  const std::optional<InterfaceState> far_end = sandbox_.interface_of_attached(station_, place);
-  return far_end ? refusal_by(*far_end, bytes) : Detail::kNone;
+// 0 while it is down. A port of a program's own takes everything.
+size_t DeviceGate::mtu_at(uint32_t place) const {
+  if (is_device(place)) return sandbox_.interface_of_device(station_, place - LanPlace::kFirstDevice).mtu;
+  return sandbox_.interface_of_attached(station_, place).value_or(InterfaceState{.mtu = UINT32_MAX}).mtu;
 }
 
 bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
@@ -81,8 +79,20 @@ bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
 // Whether the member that last answered for the address would not do so now. A device may also answer for one
 // that is not its own, as a proxy or a bridge does, so its answer to a recent search stands.
 bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
-  return refusal_at(place, 0) != Detail::kNone ||
+  return mtu_at(place) == 0 ||
          (is_device(place) && !searches_.contains(receiver.key()) && !device_holds(place, receiver.address));
+}
+
+// There is no news of sockets or connections, so only a burst shares an answer.
+bool DeviceGate::is_flow_intercepted(const IpSummary& ip, std::string_view packet, RunTime now) {
+  constexpr Nanos kAskEvery = std::chrono::milliseconds{1};
+  if (now >= intercepted_until_) {
+    intercepted_.clear();
+    intercepted_until_ = now + kAskEvery;
+  }
+  const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
+  if (is_new) known->second = is_intercepted(sandbox_, station_, ip, packet);
+  return known->second;
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTime now) {
@@ -95,61 +105,69 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   if (!place) return {};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
-  Verdict verdict = judge_by_route({address, place->number}, bytes, now);
+  Verdict verdict = judge_by_prospect({address, place->number}, bytes, now);
   if (verdict.refusal == Detail::kNone && !verdict.search) return {};
-  return names_device && has_socket_at_destination(sandbox_, station_, *ip) ? Verdict{} : verdict;
+  return names_device && is_flow_intercepted(*ip, packet, now) ? Verdict{} : verdict;
 }
 
-DeviceGate::Verdict DeviceGate::judge_by_route(const Receiver& receiver, size_t bytes, RunTime now) {
-  if (found_[receiver.key()]) return {};
-  const RouteTaken route = route_to(sandbox_, station_, {}, receiver.address);
-  if (route.kind == RouteTaken::kNone && !bridge_.is_up) return {Detail::kEth0Down};
-  const std::optional<LanPlace> next = lan_place_at(route.next_hop);
-  if (route.kind != RouteTaken::kOwn && next)
-    return judge_by_neighbours({route.next_hop, next->number}, bytes, now);
-  found_.set(receiver.key());
-  return {};
+DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now) {
+  const auto [known, is_new] = prospects_.try_emplace(receiver.key());
+  Prospect& prospect = known->second;
+  Neighbour entry = prospect.sought ? look_for(*prospect.sought, now) : Neighbour{};
+  if (is_new || entry.state == Neighbour::kAnswered) {
+    prospect = prospect_by_route(receiver, now);
+    if (prospect.sought) entry = look_for(*prospect.sought, now);
+  }
+  if (prospect.mtu == 0) return {Detail::kEth0Down};
+  if (bytes > prospect.mtu) return {Detail::kEth0Mtu};
+  if (!prospect.sought) return {};
+
+  std::shared_ptr<NeighbourSearch>& search = searches_[prospect.sought->key()];
+  if (!search || search->is_over()) {
+    search = std::make_shared<NeighbourSearch>(sandbox_, station_, prospect.sought->address, entry,
+                                               prospect.if_unanswered, now);
+  }
+  return {search->refusal(), search};
 }
 
-DeviceGate::Verdict DeviceGate::judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now) {
-  if (found_[receiver.key()]) return {};
+Neighbour DeviceGate::look_for(const Receiver& receiver, RunTime now) {
   Neighbour entry = neighbour_on_lan(sandbox_, station_, receiver.address);
   if (const auto open = searches_.find(receiver.key()); open != searches_.end())
     open->second->hear(entry, now);
-  if (entry.state == Neighbour::kAnswered) {
+  return entry;
+}
+
+DeviceGate::Prospect DeviceGate::prospect_by_route(const Receiver& receiver, RunTime now) {
+  const RouteTaken route = route_to(sandbox_, station_, {}, receiver.address);
+  if (route.kind == RouteTaken::kNone && !bridge_.is_up) return {};
+  const std::optional<LanPlace> next = lan_place_at(route.next_hop);
+  if (route.kind == RouteTaken::kOwn || !next) return {SIZE_MAX};
+  return prospect_by_neighbours({route.next_hop, next->number}, now);
+}
+
+DeviceGate::Prospect DeviceGate::prospect_by_neighbours(const Receiver& receiver, RunTime now) {
+  if (const Neighbour entry = look_for(receiver, now); entry.state == Neighbour::kAnswered) {
     const int port = port_of_neighbour(sandbox_, station_, entry);
     const uint32_t place = port == 0 ? receiver.number : sandbox_.place_at_port(station_, port);
-    if (entry.is_fixed || (port != 0 && !is_outdated(place, receiver))) {
-      found_[receiver.key()] = refusal_at(place, kMtu) == Detail::kNone;
-      return {refusal_at(place, bytes)};
-    }
+    if (entry.is_fixed || (port != 0 && !is_outdated(place, receiver))) return {mtu_at(place)};
     doubt_neighbour(sandbox_, station_, receiver.address, entry);
-    entry = {};
   }
-  return judge_unfound(receiver, entry, bytes, now);
+  return prospect_of_unfound(receiver);
 }
 
 // An attached machine cannot be asked what addresses it has, so any may be behind a cable that is up.
-DeviceGate::Verdict DeviceGate::judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes,
-                                              RunTime now) {
-  const bool is_owner_down = refusal_at(receiver.number, 0) != Detail::kNone;
-  bool may_be_down = is_owner_down || cables_down_ > 0,
-       may_be_up = cables_up_ > 0 && bytes <= fits_some_cable_;
+DeviceGate::Prospect DeviceGate::prospect_of_unfound(const Receiver& receiver) const {
+  const bool is_owner_down = mtu_at(receiver.number) == 0;
+  bool may_be_down = is_owner_down || cables_down_ > 0;
+  size_t mtu = 0;
   for (uint32_t place = LanPlace::kFirstDevice; fits_all_ < kMtu && is_device(place); ++place) {
     if (!device_holds(place, receiver.address)) continue;
-    const Detail refusal = refusal_at(place, bytes);
-    if (refusal == Detail::kEth0Mtu) return {refusal};
-    (refusal == Detail::kNone ? may_be_up : may_be_down) = true;
+    mtu = std::max(mtu, mtu_at(place));
+    may_be_down = may_be_down || mtu_at(place) == 0;
   }
-  if (is_owner_down && !may_be_up) return {Detail::kEth0Down};
-  if (cables_up_ > 0 && !may_be_up) return {Detail::kEth0Mtu};
-
-  std::shared_ptr<NeighbourSearch>& search = searches_[receiver.key()];
-  if (!search || search->is_over()) {
-    const Detail detail = may_be_down ? Detail::kEth0Down : Detail::kNoRoute;
-    search = std::make_shared<NeighbourSearch>(sandbox_, station_, receiver.address, entry, detail, now);
-  }
-  return {search->refusal(), search};
+  if (mtu == 0) mtu = fits_some_cable_;
+  if (mtu == 0 && is_owner_down) return {};
+  return {mtu == 0 ? SIZE_MAX : mtu, receiver, may_be_down ? Detail::kEth0Down : Detail::kNoRoute};
 }
 
 }  // namespace skein

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bitset>
 #include <map>
 #include <memory>
 
@@ -46,6 +45,15 @@ class DeviceGate {
     size_t key() const { return number + (address.version == IpVersion::k6 ? kLanSize : 0); }
   };
 
+  // What the kernels have said of an address. It holds until they have news, or for a second.
+  struct Prospect {
+    size_t mtu = 0;  // Of the member that has it or may, or 0 if none that is up can.
+    // If that member has yet to be found: the address that the endpoint asks for, and the detail of a
+    // failure.
+    std::optional<Receiver> sought;
+    Detail if_unanswered = Detail::kNone;
+  };
+
   bool is_device(uint32_t place) const {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
@@ -56,13 +64,16 @@ class DeviceGate {
   bool has_any_lost_its_address(IpVersion version) const;
   void forget_old_answers(RunTime now);
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
-  Detail refusal_at(uint32_t place, size_t bytes) const;
+  size_t mtu_at(uint32_t place) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
+  bool is_flow_intercepted(const IpSummary& ip, std::string_view packet, RunTime now);
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
-  Verdict judge_by_route(const Receiver& receiver, size_t bytes, RunTime now);
-  Verdict judge_by_neighbours(const Receiver& receiver, size_t bytes, RunTime now);
-  Verdict judge_unfound(const Receiver& receiver, const Neighbour& entry, size_t bytes, RunTime now);
+  Verdict judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now);
+  Neighbour look_for(const Receiver& receiver, RunTime now);
+  Prospect prospect_by_route(const Receiver& receiver, RunTime now);
+  Prospect prospect_by_neighbours(const Receiver& receiver, RunTime now);
+  Prospect prospect_of_unfound(const Receiver& receiver) const;
 
   const Sandbox& sandbox_;
   const uint32_t station_;
@@ -72,10 +83,11 @@ class DeviceGate {
   InterfaceState bridge_;
   bool has_nat_ = false, is_renumbered4_ = false, is_renumbered6_ = false;
   uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
-  // Both by Receiver::key(). Those that took any packet, when last asked about, and each one's latest search.
-  std::bitset<2 * kLanSize> found_;
+  // Both by Receiver::key().
+  std::map<size_t, Prospect> prospects_;
   std::map<size_t, std::shared_ptr<NeighbourSearch>> searches_;
-  RunTime found_until_{};
+  std::map<std::string, bool> intercepted_;  // By flow_of().
+  RunTime found_until_{}, intercepted_until_{};
   std::vector<FirstFragment> first_fragments_;  // The oldest first.
 };
 

@@ -53,11 +53,25 @@ void NeighbourSearch::add(const RealPacket& packet, RunTime released, uint8_t jo
   constexpr size_t kMostOverhead = 1024;  // And the kernel rounds a buffer up to a power of two.
   kernels_bytes_ += 2 * packet.bytes().size() + kMostOverhead;
   rows_.push_back({delivery_of(packet, released, joined), ending_of(packet, Fate::kNoLink, if_unanswered_)});
+  const std::optional<IpSummary> ip = summarise(packet.bytes());
+  if (!ip || !is_for_lan(packet.bytes())) return;
+  Flow& flow = flows_[flow_of(*ip, packet.bytes())];
+  if (flow.first_packet.empty()) flow.first_packet = packet.bytes();
+  rows_.back().flow = &flow;
 }
 
 void NeighbourSearch::write_rows(Accounts& accounts) {
-  for (const Row& row : std::exchange(rows_, {}))
-    accounts.close(outcome_ == Detail::kNone ? row.answered : row.unanswered);
+  for (auto& [name, flow] : flows_) {
+    const std::optional<IpSummary> ip =
+        outcome_ == Detail::kNone ? std::nullopt : summarise(flow.first_packet);
+    flow.is_translated =
+        ip && destination_after_nat(sandbox_, station_, *ip, flow.first_packet) != ip->destination;
+  }
+  for (const Row& row : std::exchange(rows_, {})) {
+    const bool has_arrived = outcome_ == Detail::kNone || (row.flow != nullptr && row.flow->is_translated);
+    accounts.close(has_arrived ? row.answered : row.unanswered);
+  }
+  flows_.clear();
 }
 
 }  // namespace skein

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "dataplane/access/accounts.hh"
 #include "dataplane/edge/router_questions.hh"
 
@@ -30,8 +32,15 @@ class NeighbourSearch {
   void write_rows(Accounts& accounts);
 
  private:
+  // Its first packet made the connection, so only afterwards can the kernel say whether it was translated.
+  struct Flow {
+    std::string first_packet;
+    bool is_translated = false;
+  };
+
   struct Row {
     Ending answered, unanswered;
+    const Flow* flow = nullptr;  // Null if a NAT has chosen its receiver.
   };
 
   const Sandbox& sandbox_;
@@ -43,6 +52,7 @@ class NeighbourSearch {
   std::optional<uint32_t> questions_;  // Once the kernel has been seen to ask.
   std::optional<Detail> outcome_;
   size_t kernels_bytes_ = 0;
+  std::map<std::string, Flow> flows_;  // By flow_of().
   std::vector<Row> rows_;
 };
 

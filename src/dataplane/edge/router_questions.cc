@@ -85,6 +85,26 @@ Neighbour::State neighbours_state(uint16_t kernels) {
   return kernels == NUD_FAILED ? Neighbour::kFailed : Neighbour::kAnswered;
 }
 
+bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
+  if (ip.protocol != IPPROTO_TCP && ip.protocol != IPPROTO_UDP) return false;
+  inet_diag_sockid id{.idiag_sport = htons(ip.src_port),
+                      .idiag_dport = htons(ip.dst_port),
+                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  std::memcpy(id.idiag_src, ip.source.bytes.data(), sizeof id.idiag_src);
+  std::memcpy(id.idiag_dst, ip.destination.bytes.data(), sizeof id.idiag_dst);
+  // The kernel takes UDP's ends as the packet has them, and TCP's as the socket does.
+  if (ip.protocol == IPPROTO_TCP) {
+    std::swap(id.idiag_sport, id.idiag_dport);
+    std::swap(id.idiag_src, id.idiag_dst);
+  }
+  const inet_diag_req_v2 question{.sdiag_family = family_of(ip), .sdiag_protocol = ip.protocol, .id = id};
+  const std::string answer =
+      sandbox.ask_of_sockets(station, raw_netlink::request(SOCK_DIAG_BY_FAMILY, 0, bytes_of(question)));
+  if (answer.size() < sizeof(inet_diag_msg)) return false;
+  const auto found = header_at<inet_diag_msg>(answer);
+  return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
+}
+
 }  // namespace
 
 // An ICMP error goes where an answer to the packet that it quotes would.
@@ -104,24 +124,15 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
   return tracked_receiver(sandbox, station, *answer, echo);
 }
 
-bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
-  if (ip.protocol != IPPROTO_TCP && ip.protocol != IPPROTO_UDP) return false;
-  inet_diag_sockid id{.idiag_sport = htons(ip.src_port),
-                      .idiag_dport = htons(ip.dst_port),
-                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
-  std::memcpy(id.idiag_src, ip.source.bytes.data(), sizeof id.idiag_src);
-  std::memcpy(id.idiag_dst, ip.destination.bytes.data(), sizeof id.idiag_dst);
-  // The kernel takes UDP's ends as the packet has them, and TCP's as the socket does.
-  if (ip.protocol == IPPROTO_TCP) {
-    std::swap(id.idiag_sport, id.idiag_dport);
-    std::swap(id.idiag_src, id.idiag_dst);
-  }
-  const inet_diag_req_v2 question{.sdiag_family = family_of(ip), .sdiag_protocol = ip.protocol, .id = id};
-  const std::string answer =
-      sandbox.ask_of_sockets(station, raw_netlink::request(SOCK_DIAG_BY_FAMILY, 0, bytes_of(question)));
-  if (answer.size() < sizeof(inet_diag_msg)) return false;
-  const auto found = header_at<inet_diag_msg>(answer);
-  return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
+bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& ip, std::string_view packet) {
+  return has_socket_at_destination(sandbox, station, ip) ||
+         destination_after_nat(sandbox, station, ip, packet) != ip.destination;
+}
+
+std::string flow_of(const IpSummary& ip, std::string_view packet) {
+  std::string flow{bytes_of(std::array<uint16_t, 3>{ip.protocol, ip.src_port, ip.dst_port})};
+  flow.append(bytes_of(ip.source.bytes)).append(bytes_of(ip.destination.bytes));
+  return is_icmp(ip) ? flow + tracked_ports(ip, packet.substr(ip.payload_at)) : flow;
 }
 
 RouteTaken route_to(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,

@@ -10,8 +10,13 @@ namespace skein {
 IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
                                 std::string_view packet);
 
-// Whether a socket waits for it at that very address, as a transparent proxy's does at a device's.
-bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
+// Whether the station would not pass on a packet that names a member of its LAN to that one. A socket may
+// wait at that very address, as a transparent proxy's does, or the packet's connection may have been
+// translated.
+bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& ip, std::string_view packet);
+
+// The same for all packets of a connection.
+std::string flow_of(const IpSummary& ip, std::string_view packet);
 
 // What that device, or else the station itself, now does with a packet for the address.
 struct RouteTaken {
