@@ -207,6 +207,7 @@ def test_a_holder_vouches_alone_only_if_it_outlived_the_run(skein, local_cluster
     assert ("\nsaved: " in fetch.stdout) == is_saved
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hosts", [1, 2])
 @pytest.mark.parametrize("spare", ["up", "started during the run"])
 def test_hosts_that_died_first_write_no_other_result(skein, local_cluster, hosts, spare):
@@ -262,6 +263,7 @@ def test_a_power_cut_before_the_mirrors_are_synced_and_one_lost_disk_leave_a_res
     assert Result(skein.folder / "after").summary["verdict"] == "incomplete"
 
 
+@pytest.mark.slow
 def test_a_lone_holder_saves_the_run_of_a_host_that_falls_silent_for_good(skein, local_cluster):
     cluster = local_cluster(3)
     kill(cluster.pid("h2"))
