@@ -18,6 +18,9 @@ With a classifier but no rule in it, the queue counted nothing.
 |---|---|
 | A filter that adds up segments | It needs eBPF, and so root |
 | The interface's own counts | A veth or a tap counts a joined frame as one too |
-| A second socket that keeps only headers | It fills as well, a little later |
+| A second socket that keeps only headers | It fills as well, a little later. So does a mapped ring, though `net.core.rmem_max` does not limit that |
+| Classic filters that sort frames among several sockets, each with its count | They see only a frame's bytes. On a veth, 20 B sent as 2, 4 and 10 segments had the same bytes, but for the IP id and its checksum, and each added 1 frame and 62 B to the interface's counts |
+
+So without that right, nothing that outlasts a long enough pause tells these apart, and we know of no exact fix.
 
 **Test.** `tests/open_bugs/test_rows_of_a_cable.py`. For what is fixed, `test_each_segment_that_the_cable_has_no_room_for_has_a_row` in `tests/system/test_attach.py`.
