@@ -8,4 +8,6 @@
 
 **Fix.** The last try waits as long as any other call to a busy host.
 
+**What is left.** In the first second after a loss, `status` waits for a silent host for only 0.4 s, so that the loss is reported in time. A larger side that is slower than that looks as if it were paused, and is shown as down until it answers. That was seen once, at a load of over 300.
+
 **Test.** `test_a_slow_client_keeps_a_majority_that_has_finished_up`.

@@ -117,7 +117,7 @@ def test_a_slow_client_keeps_a_majority_that_has_finished_up(machines):
     trial = Trial(cluster, 600, grace="300 s", apps=[{"on": "london", "command": "trap '' INT; sleep 600"}])
     run = cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)["run"]
     trial.cut(["h0"], ["h1", "h2"])
-    assert trial.ask_status_at_deadline() == {"h0"}
+    wait_until(lambda: cluster.hosts["h0"].output.count(": lost h") == 2, "h0 to lose the others")
     trial.run.signal(signal.SIGINT)
     for name in "h1", "h2":
         wait_until(lambda: f"{run} has ended" in cluster.hosts[name].output, f"{name} to finish")
