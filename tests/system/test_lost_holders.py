@@ -277,8 +277,10 @@ def test_a_lone_holder_saves_the_run_of_a_host_that_falls_silent_for_good(skein,
     assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
 
 
-@pytest.mark.parametrize("hosts", [1, 2])
-def test_a_host_that_died_before_a_third_came_up_writes_no_other_result(skein, local_cluster, hosts):
+@pytest.mark.parametrize("hosts, is_dropped", [(1, False), (2, False), (1, True)])
+def test_a_host_that_died_before_a_third_came_up_writes_no_other_result(
+    skein, local_cluster, hosts, is_dropped
+):
     cluster = local_cluster(3)
     cluster.down()
     for name in "h0", "h1":
@@ -293,8 +295,36 @@ def test_a_host_that_died_before_a_third_came_up_writes_no_other_result(skein, l
     for name in "h0", "h2":
         kill(cluster.pid(name))
         shutil.rmtree(cluster.folder / name / "store")
+    if is_dropped:
+        cluster.file.write_text(cluster.file.read_text().rpartition("[[hosts]]")[0])
     skein("cluster", "up", cluster.file, expect=None)
     skein("fetch", run.id, "--out", "after", *cluster.options, expect=INCOMPLETE)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_holders_that_end_after_calling_a_silent_host_vouch_for_nothing_and_count_its_disk_once(
+    skein, local_cluster, stop
+):
+    cluster = local_cluster(2)
+    run = MirroredRun(skein, cluster, 1)
+    run.wait_for_mirror_on("h1")
+    run.client.signal(signal.SIGKILL)
+    silent, holder = map(cluster.pid, cluster.names)
+    os.kill(silent, signal.SIGSTOP)
+
+    def has_called_in_vain():
+        skein("runs", *cluster.options, expect=None)
+        return any("h0 <" in note.read_text() for note in run.files("h1", "mirrored/*"))
+
+    wait_until(has_called_in_vain, "the holder's note", timeout=90)
+    os.kill(holder, stop)
+    wait_until(lambda: holder not in skein.processes(), "the holder's end", timeout=90)
+    assert not run.files("h1", "vouched/*")
+    kill(silent)
+    shutil.rmtree(cluster.folder / "h0/store")
+    cluster.up()
+    assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
 
 
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):

@@ -1,6 +1,7 @@
 #include "cluster/archive/run_view.hh"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/archive/revisions.hh"
 
@@ -80,13 +81,16 @@ std::map<std::string, RunView> views_of(const Catalog& catalog, const std::vecto
   }
   for (const std::string& run : catalog.running) views[run].running = true;
   for (const std::string& run : running) views[run].running = true;
+  // Several notes may each describe one host's disk in their own way.
+  std::set<std::string> hosts_with_lost_disks;
+  for (const std::string& entry : catalog.lost_disks) hosts_with_lost_disks.insert(name_in(entry));
   for (auto& [run, view] : views) {
     view.run = run;
     view.unreachable = catalog.unreachable;
     view.attendees = catalog.attendees;
     view.witnesses = catalog.witnesses;
     view.has_outside_witness = catalog.has_outside_witness;
-    view.lost_disks = catalog.lost_disks.size();
+    view.lost_disks = hosts_with_lost_disks.size();
   }
   return views;
 }

@@ -140,7 +140,7 @@ void Host::serve(Caller& caller) {
       if (store_.is_stalled()) return caller.refuse(describe_stall());
       if (!replicator_) return caller.refuse("this host keeps no copies");
       return caller.greeting().service == Service::kStore ? replicator_->serve(caller)
-                                                          : keep_mirror(caller, archive_);
+                                                          : keep_mirror(caller, archive_, shutting_down_);
     case Service::kMesh: {
       if (!caller.greeting().onward.empty()) return relay_call(caller, cluster_);
       const std::shared_lock lock(mutex_);

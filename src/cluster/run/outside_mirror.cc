@@ -150,7 +150,7 @@ void OutsideMirror::receive_all(Connection& connection) try {
   end();  // The holder hangs up once it has read the goodbye.
 }
 
-void keep_mirror(Caller& caller, Archive& archive) {
+void keep_mirror(Caller& caller, Archive& archive, const std::atomic<bool>& is_host_stopping) {
   if (const std::string why = archive.store().why_unwritable(); !why.empty()) return caller.refuse(why);
   const std::shared_ptr<Connection> connection = caller.accept();
   const auto terms = decode_fields<MirrorTerms>(connection->receive(after(kNoHurry)));
@@ -181,7 +181,7 @@ void keep_mirror(Caller& caller, Archive& archive) {
     spdlog::warn("run {}: the mirror of {} ends here: {}", terms.run, connection->peer(), error.what());
   }
   noting.request_stop();
-  const bool has_hung_up = !is_closed_here;
+  const bool has_hung_up = !is_closed_here && !is_host_stopping;
   connection->shut_down();
   const bool has_some = intake.mirrors().seal();
   // A sender that has only fallen silent may go on, and have its run saved without this host.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -60,6 +61,6 @@ class OutsideMirror {
 };
 
 // The holder's end. Returns once the caller has gone, and what it did not dismiss is sealed.
-void keep_mirror(Caller& caller, Archive& archive);
+void keep_mirror(Caller& caller, Archive& archive, const std::atomic<bool>& is_host_stopping);
 
 }  // namespace skein

@@ -194,13 +194,12 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
   std::erase_if(catalog.lost_disks, [&](const std::string& entry) {
     const size_t mark = entry.find(kOlderThan);
     if (mark == std::string::npos) return false;
-    bool has_answered = false;
+    const std::string name = name_in(entry);
     for (const auto& [host, inventory] : inventories) {
-      if (roll_entry(peers_.name_of(host), "") != entry.substr(0, mark)) continue;
-      if (inventory.disk < entry.substr(mark + 1)) return true;
-      has_answered = true;
+      if (peers_.name_of(host) == name) return inventory.disk < entry.substr(mark + 1);
     }
-    return !has_answered;
+    // One that has left the file may have come up meanwhile, and taken the result with it.
+    return std::ranges::count(unreachable, name) > 0;
   });
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);

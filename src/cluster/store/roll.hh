@@ -22,6 +22,7 @@ inline constexpr char kOlderThan = '<';
 inline std::string roll_entry(const std::string& name, const std::string& trait) {
   return name + ' ' + trait;
 }
+inline std::string name_in(const std::string& entry) { return entry.substr(0, entry.find(' ')); }
 
 inline std::string text_of(const Roll& roll) {
   std::string text;

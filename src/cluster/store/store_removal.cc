@@ -82,11 +82,23 @@ void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster
   if (!is_run_name(run)) throw StoreError(run + " cannot name a run");
   {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+    // If the disk is too full for the tombstone, some objects must go first. The revisions stay, so that no
+    // crash can leave parts that pass for a new result.
+    const auto make_room = [&] {
+      for (const std::string& name : disk_->names_in(path_in(kRunsFolder, run))) {
+        if (may_be_object({run, name}) && !name.starts_with(kRevisionPrefix))
+          disk_->remove(path_of({run, name}));
+      }
+    };
     add_to_roll(run, roll);
+    if (!is_removed(run) && !roll.empty() && !std::ranges::includes(roll, cluster)) {
+      make_room();
+      add_to_roll(run, roll);
+      if (!is_removed(run))
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
+                                "note the removal of " + run);
+    }
     const bool was_removed = is_removed(run);
-    if (!was_removed && !roll.empty() && !std::ranges::includes(roll, cluster))
-      throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
-                              "note the removal of " + run);
     const auto leave_tombstone = [&] {
       disk_->make_folder(kRemovedFolder);
       try {
@@ -107,12 +119,7 @@ void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster
     const bool was_full = !fits();
     if (was_full) disk_->remove(kSpareFolder);
     if (was_full && !fits()) {
-      // The disk is too full even for an empty tombstone, so some objects must go first. The revisions stay,
-      // so that no crash can leave parts that pass for a new result.
-      for (const std::string& name : disk_->names_in(path_in(kRunsFolder, run))) {
-        if (may_be_object({run, name}) && !name.starts_with(kRevisionPrefix))
-          disk_->remove(path_of({run, name}));
-      }
+      make_room();
       leave_tombstone();
     }
   }

@@ -196,6 +196,13 @@ TEST_F(OneStore, ATombstoneThatIsNotMeantForEveryHostIsNotLeftWithoutItsRoll) {
   EXPECT_TRUE(store_.is_removed("run-1"));
 }
 
+TEST_F(OneStore, ARunsObjectsMakeRoomForItsTombstonesRoll) {
+  store_.put(kPartKey, "content");
+  const FileSizeLimit limit{0};
+  EXPECT_THROW(store_.remove("run-1", {"a"}, {"a", "b"}), std::system_error);
+  EXPECT_FALSE(fs::exists(file()));
+}
+
 TEST(StoreMessage, SurvivesMutation) {
   expect_survives_mutation(encode(StoreMessage{StoreMessage::Kind::kOffer, {kPartKey, 5, 6, true}}),
                            decode_store_message);
