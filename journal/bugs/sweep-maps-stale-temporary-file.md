@@ -10,7 +10,7 @@ An independent check found two more cases. A read-only file was not copied, thou
 **Fix.** None yet. Copying a temporary folder's files would cut a run off from those that other programs are writing. That page has the other options.
 
 Watched read-only files are now copied too, up to 32 MiB. For the rest, the sweep no longer counts such a run in silence. At the end, the layers show which old files a run changed, moved or removed without having begun with a copy that had all their names, and the sweep names them.
-It passes over empty files, those that kept their bytes, and `__pycache__` and `.git`. The layers cannot show a change that was undone.
+It passes over empty files, `__pycache__` and `.git`. At first it also passed over a file that had only a new date. An independent check by a model then wrote to one and put its bytes back, so `touch` now gets the warning too.
 
 **What failed.** We built a rule that a run counts only if it began with a copy of every old file that it changed or removed. Otherwise it was tried again, and later runs copied those files first.
 That cured mappings and hard links, with root and without. But the layers cannot show whether a file was mapped, and an independent check by a model found three plain uses that it broke. So it was taken out again.
@@ -23,4 +23,4 @@ That cured mappings and hard links, with root and without. But the layers cannot
 
 A second try only for files that were changed in place would spare those three. It was weighed, and not built. `ping >/tmp/old` is such a change, so the first runs of an ordinary sweep would be done twice, and one that appends to a table in a shared folder would have two rows there. A run that reads a live log and then empties it would still get a frozen copy.
 
-**Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`. For what is fixed, `test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping` and the three after it, in `tests/system/test_sweep_scratch_as_files.py`.
+**Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`. For what is fixed, `test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping` and the four after it, in `tests/system/test_sweep_scratch_as_files.py`.

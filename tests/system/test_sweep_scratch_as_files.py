@@ -47,6 +47,13 @@ def test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping(
     assert (apps / "app.out").read_text() == "new\n"
 
 
+def test_untouched_files_that_their_owner_cannot_read_are_not_kept(any_user):
+    for mode in 0o000, 0o111, 0o200:
+        give(any_user, f"mode-{mode:o}", "secret").chmod(mode)
+    [apps] = sweep(any_user, "true", seeds="1")
+    assert kept(apps) == {}
+
+
 def named_as_stale(skein, command, *options):
     """The old files that a sweep of one run warns of."""
     app = {"name": "app", "on": "london", "start": "0.1 s", "command": command}
@@ -56,7 +63,9 @@ def named_as_stale(skein, command, *options):
     return {Path(name).name for names in lists for name in re.split(", | and ", names)}
 
 
-@pytest.mark.parametrize("afterwards", [":", "mv deep/state moved", "rm -r deep; mkdir deep"])
+@pytest.mark.parametrize(
+    "afterwards", [":", "printf old >deep/state", "mv deep/state moved", "rm -r deep; mkdir deep"]
+)
 def test_a_run_that_may_have_read_old_bytes_is_not_counted_in_silence(any_user, temporary, afterwards):
     give(any_user, temporary / "deep/state", "old")
     script = give(any_user, "map.py", MAP_THEN_WRITE)
@@ -77,13 +86,13 @@ def test_ignored_files_and_links_between_the_folders_are_warned_of_too(any_user)
 
 
 def test_changes_that_leave_no_old_bytes_behind_get_no_warning(any_user, temporary):
-    for name in "watched", "__pycache__/old.pyc", temporary / "read", temporary / "touched":
+    for name in "watched", "__pycache__/old.pyc", temporary / "read", temporary / "opened":
         give(any_user, name, "old")
     os.link(give(any_user, temporary / "first", "old"), temporary / "second")
     give(any_user, temporary / "empty", "")
     command = (
         f"echo new | tee watched new; mv new __pycache__/old.pyc; cd {temporary};"
-        "cat read; touch touched; echo new | tee first empty fresh"
+        "cat read; : >>opened; echo new | tee first empty fresh"
     )
     assert named_as_stale(any_user, command) == set()
 

@@ -76,7 +76,7 @@ bool EarlyCopies::may_change_outside(const fs::path& file) const {
          spec_.unwatched.contains(file.lexically_normal().lexically_relative(spec_.working()));
 }
 
-// Of the shallowest entries.
+// Of the shallowest entries. A copy that its owner cannot read could not be shown to be unchanged.
 std::vector<EarlyCopies::File> EarlyCopies::files_below(const FileDescriptor& original,
                                                         const fs::path& place) {
   std::vector<File> files;
@@ -97,7 +97,7 @@ std::vector<EarlyCopies::File> EarlyCopies::files_below(const FileDescriptor& or
       if (at > 0 && (is_output_of_skein(inside) || is_a_store(inside))) continue;
       looks_left_ -= inside.size();
       std::ranges::move(inside, std::back_inserter(names));
-    } else if (S_ISREG(status.st_mode)) {
+    } else if (S_ISREG(status.st_mode) && (status.st_mode & S_IRUSR) != 0) {
       const auto [known, is_new] = positions.try_emplace({status.st_dev, status.st_ino}, files.size());
       if (is_new)
         files.push_back({.bytes = static_cast<uintmax_t>(status.st_size),

@@ -65,15 +65,6 @@ bool shows_its_original(const fs::path& entry) {
   return !is_opaque(entry) && overlay_attribute(entry, kRedirect).empty();
 }
 
-bool have_same_bytes(const fs::path& copy, const fs::path& original) {
-  std::error_code gone;
-  if (!fs::is_regular_file(fs::symlink_status(copy, gone)) ||
-      fs::file_size(copy, gone) != fs::file_size(original, gone))
-    return false;
-  const std::optional<uint64_t> digest = digest_of(copy);
-  return digest && digest == digest_of(original);
-}
-
 // Whether a run could write to it, and then find the old bytes somewhere. An empty file's mapping has none.
 bool can_go_stale(const fs::path& file, const struct stat& status) {
   return S_ISREG(status.st_mode) && (status.st_size > 0 || status.st_nlink > 1) &&
@@ -243,7 +234,7 @@ std::set<std::string> changed_without_copies(const Layer& layer, const fs::path&
       for (const fs::path& entry : paths_in(is_shown ? own : path_of_held(original), gone))
         names.emplace_back((name / entry.filename()).lexically_normal(), !is_shown);
     } else if (can_go_stale(path_of_held(original), status) && !copies.has_whole(name, status.st_nlink) &&
-               (is_hidden || !(copies.is_unchanged(name) || have_same_bytes(own, layer.place / name)))) {
+               (is_hidden || !copies.is_unchanged(name))) {
       files.insert(layer.place / name);
     }
   }
