@@ -17,12 +17,13 @@ bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& h
   return roll.contains(entry) || returns_to(roll, held);
 }
 
-// Hosts that come together may come from another cluster, so they do not count as each other's kin.
+// Hosts that come together may come from another cluster, so they do not count as each other's kin. One
+// that has not answered may be among them.
 void forget_fellow_travellers(std::vector<std::pair<HostId, Inventory>>& inventories,
                               const std::vector<std::string>& entries) {
-  Roll arriving;
+  Roll arriving(entries.begin(), entries.end());
   for (const auto& [host, inventory] : inventories) {
-    if (!inventory.kin.empty()) arriving.insert(entries[index_of(host)]);
+    if (inventory.kin.empty()) arriving.erase(entries[index_of(host)]);
   }
   for (auto& [host, inventory] : inventories)
     std::erase_if(inventory.kin, [&](const std::string& entry) { return arriving.contains(entry); });
