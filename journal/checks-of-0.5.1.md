@@ -69,7 +69,7 @@ Half of the finds in the fixes were caused by them. Five finds had one cause, wh
 
 ## The fourth checks
 
-Three models checked e2963478, and three more tried to break the fixes that followed. Each find has its page. [The store's](admitted-store.md) and [the faults'](admitted-faults.md) pages say what became of the third checks' leads.
+Three models checked e2963478, three more tried to break the fixes that followed, and three checked the repairs of those. Each find has its page. [The store's](admitted-store.md) and [the faults'](admitted-faults.md) pages say what became of the third checks' leads.
 
 | build | what held |
 |---|---|
@@ -77,9 +77,13 @@ Three models checked e2963478, and three more tried to break the fixes that foll
 | e2963478 | 214 rounds of edits and faults over real ssh, 75 of them without root, and 111 of power, disk and client faults. One run, cut at 0.08 s with a disk wiped, had no result |
 | e2963478 | `skein path` gave the delay and fate of 19,668 packets. TCP and UDP got through 60 mixes of MTU, `nat` and `attach` |
 | 82860e88 | 84 random traced queues did not depend on `duration` or on the hosts. 14 streams on a LAN matched their receivers, but for up to 26 packets at a change |
+| 9ccca13c | 24 runs with random faults, half of them with queues of a minute, kept the promises about packets. About 140 offline scenarios with long queues, and 65 with the balancer, gave one answer on one host and on several |
 
-The machine's load was 50 to 300, so none of this shows that a run keeps time. Nobody followed these leads:
+The machine's load was 50 to 380, so none of this shows that a run keeps time. Again, over half of the finds in the fixes were caused by them. Naming the hosts in a tombstone, with the notes of disks, caused ten, in two rounds. Nobody followed these leads:
 
+- One cut link, just after a kill, lost a second host. That did not repeat in three tries. Three cuts of 1.4 to 1.7 s, 0.15 s apart, lost a host once.
+- With held outages and a cell, a packet is dropped for its wait after up to 61.4 s, not 60.
+- With 10,000 tombstones of 0.5.0, the first `cluster up` takes 27 s, where it took 7.
 - 28 of 200 random previews of `check` missed their runs, most with held outages or cells. That was before the last fix to cells.
 - The balancer lost 10% in one steady case, where it had lost 8.3%.
 - A stale mirror may stand in for a newer one if both files begin with zeros. That is from reading.

@@ -63,3 +63,17 @@ That loss did not repeat. 004af504 and e2963478, which also has the later fixes 
 | Halyard at scale 1, on three hosts | 5.81 (4.67 to 6.07) | 5.28 (4.62 to 6.07) |
 | 400,000 web users | 4.04 (3.66 to 4.53) | 4.17 (3.66 to 4.35) |
 | `tcp-64` at scale 1, in thousands of packets a second | 66 (60 to 72) | 63 (58 to 71) |
+
+## Long waits, large flows and a spare connection
+
+e2963478 and 9ccca13c ran in turns, four times each, on a guest that waited for under 0.1 s. The fixes between them touch terminals' queues, traced rates, the load meter, users' acknowledgements and the gate of a LAN.
+
+| load | e2963478 | 9ccca13c |
+|---|---|---|
+| Halyard at scale 2.5 | 6.32 (5.89 to 7.10) | 6.01 (5.94 to 6.48) |
+| Halyard at scale 1, on three hosts | 5.28 (4.82 to 5.78) | 5.35 (4.86 to 5.44) |
+| Halyard at scale 0.5, with `balance` | 4.32 (4.09 to 4.39) | 4.17 (4.00 to 4.26) |
+| 400,000 web users | 4.02 (3.70 to 4.24) | 3.89 (3.79 to 4.04) |
+| `tcp-64` at scale 1, in thousands of packets a second | 67 (65 to 73) | 67 (61 to 71) |
+
+No difference passes the spread. None of these loads has a LAN. [A check found a large cost there](bugs/lan-gate-asks-kernel-for-every-packet.md), whose repair was not timed in turns.

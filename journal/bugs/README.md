@@ -11,13 +11,17 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
 - [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
-- [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
+- [After a host's loss, a synthetic terminal still sends up to 400 ms of its queue](terminal-keeps-sending-after-a-loss.md)
+- [Where outages hold, a live rise in rate cannot save a packet whose turn was skipped](live-lift-after-a-skipped-turn.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
+- [A packet that an endpoint's own rule routes elsewhere can be recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
+- [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
+- [A removed run can come back with a host that was out of the cluster](removed-run-returns-with-an-old-host.md)
 
 ## Fixed up to 0.5.0
 
@@ -93,6 +97,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets too long for an attached interface with an MTU under 1280 were `delivered`](attached-mtu-under-1280-delivers-to-nobody.md)
 - [The lower MTU of an attached tap was ignored](attached-taps-mtu-is-ignored.md)
 - [An attached wire's low MTU made the run `degraded`](attached-wire-mtu-degrades-run.md)
+- [A program in the background still lost output in silence](background-program-loses-output-in-silence.md)
 - [The balancer missed large flows on links that a table or an event had slowed](balancer-blind-on-slowed-links.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [Large flows from several satellites met again on one link](balancer-lets-large-flows-meet.md)
@@ -127,6 +132,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [CUBIC users overshot in slow start](cubic-users-overshoot-slow-start.md)
 - [A row that was cut within quotes swallowed the next rows](cut-quote-hides-failure-row.md)
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
+- [A damaged working folder kept a host from starting](damaged-working-folder-stops-a-host.md)
 - [A host's `data` could not be the user's own folder in one of root's](data-at-a-mount-point-needs-root.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
 - [A dead host's queue went on sending](dead-hosts-queue-goes-on-sending.md)
@@ -185,8 +191,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A log's first unanswered pings made no outage beside a rate](first-unanswered-pings-beside-a-rate-vanish.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
+- [A joining host's tombstone hid that a result was missing](foreign-tombstone-hides-a-missing-result.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
+- [A full disk made another cluster's tombstone count](full-disk-makes-foreign-tombstone-count.md)
+- [A full disk never took a removal from before a host was added](full-disk-never-takes-an-older-removal.md)
 - [Over ssh, a host with a full disk could not take a changed cluster file](full-disk-takes-no-changed-file.md)
 - [FUSE mounts of one disk counted as several disks](fuse-mounts-count-as-several-disks.md)
 - [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
@@ -231,6 +240,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Late packets were recorded as on time in a long drain](late-packets-on-time-in-a-long-drain.md)
 - [A late view was listed again after a host's loss](late-view-listed-again-after-loss.md)
 - [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
+- [Hosts that were lent in two steps lost their result on their return](lent-hosts-lose-their-result-on-return.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
 - [Rounding could merge a live change with another](live-change-rounded-into-another.md)
@@ -238,6 +248,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Rounding could merge a live event with a planned one](live-event-merges-with-planned-one.md)
 - [A live fade differed from a planned one if it made a queue last over 60 s](live-fade-past-a-minutes-queue.md)
 - [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
+- [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of a satellite's rate turned an antenna that had a queue](live-rate-turns-a-queued-antenna.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
@@ -245,6 +256,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The live view lacked a fleet's lost packets](live-view-lacks-fleets-losses.md)
 - [Hosts on loopback started without their runs](local-hosts-start-without-their-runs.md)
 - [After a restart with two hosts dead, a result kept one copy for five minutes](lone-copy-waits-for-dead-hosts.md)
+- [A one-host run with one holder got no result when its machine died](lone-holder-never-saves-a-run.md)
+- [A holder that died before a third host came up wrote another result](lone-stale-holder-writes-another-result.md)
 - [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
 - [A host that took 10 s to list its runs passed for a silent one](long-listing-passes-for-silence.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
@@ -276,6 +289,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [What `nat` could not translate had no row](nat-drops-without-a-row.md)
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
+- [New keys started hosts empty if their folder moved after a failed `up`](new-keys-moved-after-a-failed-up-start-empty.md)
 - [New keys got the data folders of another cluster that had been deleted](new-keys-take-a-deleted-clusters-folders.md)
 - [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
@@ -298,6 +312,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [One full disk blocked every takeover](one-full-disk-blocks-every-hand-over.md)
 - [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
 - [A one-host run whose disk failed never got a result](one-host-run-with-failed-disk-has-no-result.md)
+- [One lost disk counted twice, so its run got no result](one-lost-disk-counts-twice.md)
 - [One obstruction map was read again for each endpoint](one-map-is-read-for-each-endpoint.md)
 - [One answer among timeouts had a mean](one-sample-hides-timeouts.md)
 - [An uplink's rate of 0 hid the hole that followed in the downlink](one-way-down-hides-a-hole.md)
@@ -325,6 +340,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
 - [The test of a killed fetch failed now and then](paused-fetch-test-is-unsteady.md)
+- [A result whose pieces were on different read-only disks could not be fetched](pieces-on-read-only-disks-cannot-be-fetched.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
 - [A LAN port's lower MTU made a run `degraded`](ports-mtu-blamed-on-emulator.md)
 - [Printed output took the room of the last records](printed-output-takes-the-reserve.md)
@@ -341,6 +357,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
 - [A deserted run got no result once its last host had been replaced](rebuilt-cluster-strands-a-deserted-run.md)
 - [The halves of a split cluster deleted each other's results when they were joined](rejoined-halves-destroy-each-others-runs.md)
+- [A run at its limit on open files lost the output of all its applications](relay-dies-of-its-inlets.md)
 - [A host that had given all its work away could still stop the run](relieved-host-stops-the-run.md)
 - [After a disk had failed, a new mirror got no further records](remade-mirror-gets-nothing-from-failed-disk.md)
 - [A new mirror hardly caught up on a busy link](remade-mirror-starves-on-a-busy-link.md)
@@ -359,15 +376,18 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
 - [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
+- [A healthy host was lost if it had given its satellites away and still held a long queue](resting-host-holds-a-long-queue.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
+- [A returning host removed a result from its former peers' new disks](returning-host-removes-result-of-reinstalled-peers.md)
 - [A host that came back removed the cluster's saved results](returning-host-removes-saved-results.md)
 - [A host that took another's place wrote a second result](returning-host-writes-second-result.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
+- [A run that was removed while a host was being added came back broken](rm-after-adding-a-host-leaves-a-broken-run.md)
 - [On a full btrfs, `rm` destroyed a run and could not finish](rm-fails-on-full-btrfs.md)
 - [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
 - [Two times that round alike ran as two arms](rounded-values-make-twin-arms.md)
@@ -411,6 +431,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
 - [The halves of a split cluster were taken for one](split-with-same-file-name-destroys-results.md)
 - [A reordered user kept a reduction that it should have undone](sprayed-user-collapses-in-some-seeds.md)
+- [A stale holder wrote another result once the latecomer was dropped](stale-holder-writes-another-result-after-a-drop.md)
 - [A holder that died in a one-host run wrote another result for it](stale-mirror-writes-another-result.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
 - [A stall in the set-up ended a run of several hosts](stall-in-set-up-ends-the-run.md)
@@ -419,6 +440,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Beside a stalled disk, `fetch` called saved results `not saved`](stalled-disk-unsaves-results.md)
 - [The report's stalls read as one number](stalls-read-as-one-number.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
+- [A holder that was stopped vouched for a run that went on](stopped-holder-vouches-for-a-live-run.md)
 - [A stopped run's last rows in `buckets.csv` read low](stopped-runs-last-bucket-reads-low.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
 - [A stored scenario's trace changed its meaning](stored-trace-changes-its-meaning.md)
@@ -435,12 +457,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Hosts that left a read-only disk took a run's only records with them](takeover-leaves-read-only-records-behind.md)
 - [A takeover left a saved result on one machine's disk](takeover-leaves-result-on-one-disk.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
+- [Three tests failed under heavy outside load](three-tests-failed-under-outside-load.md)
 - [Under `routing.balance`, ties thinned the load along a path](ties-thin-balanced-along-load.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
 - [A traced delay absorbed an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
 - [A trace's cell for both ways changed only one](trace-both-ways-column-goes-one-way.md)
 - [A trace's first row held from the run's start](trace-first-row-holds-from-zero.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
+- [Before a trace's first delay, a ground link took 0.13 ms too long](traced-ground-link-adds-least-delay.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's queue depends on the run's `duration`](traced-queue-depends-on-duration.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
@@ -454,8 +478,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
 - [Traffic with no satellite vanished after a host's loss](unlinked-traffic-vanishes-after-loss.md)
 - [An unquoted comma moved a row's values by one column](unquoted-comma-shifts-measure.md)
+- [Without root, a sweep kept untouched files that their owner cannot read](unreadable-inputs-copied-into-results.md)
 - [One tombstone that could not be read blocked `runs` and `run`](unreadable-tombstone-blocks-the-store.md)
 - [An unrelated change altered a cell's packets](unrelated-change-alters-a-cell.md)
+- [Hosts with a read-only disk could not hand over a run's records](unsealed-records-are-not-handed-over.md)
 - [32 logins at once were too many for a jump host](up-fails-through-a-jump-host.md)
 - [`cluster up` stopped halfway when hosts traded ports](up-fails-when-hosts-trade-ports.md)
 - [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
@@ -473,6 +499,5 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Varying a default did nothing if every endpoint had its own](varied-default-that-nothing-takes.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)
 - [Varying a loss did nothing under a trace](varied-loss-undone-by-a-trace.md)
-- [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
 - [A row with a rate of 0 counted as an answered ping](zero-rate-row-hides-unanswered-pings.md)
 - [Rows with a rate of 0 made every gap between pings an outage](zero-rate-rows-make-every-ping-gap-an-outage.md)
