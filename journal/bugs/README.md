@@ -192,6 +192,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A joining host's tombstone hid that a result was missing](foreign-tombstone-hides-a-missing-result.md)
+- [Packets that a device received through a forwarded port were `no_link`](forwarded-port-received-but-no-route.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
 - [A full disk made another cluster's tombstone count](full-disk-makes-foreign-tombstone-count.md)
@@ -230,6 +231,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [Hosts that were killed with unread bytes left only a draft](killed-hosts-leave-a-draft.md)
+- [A LAN's gate asked the kernel about every packet](lan-gate-asks-kernel-for-every-packet.md)
 - [A LAN went on sending to a device's old hardware address](lan-keeps-an-old-hardware-address.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
 - [A few large flows drew one path among the balancer's shares](large-flows-draw-one-share.md)
@@ -366,6 +368,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Renaming a checkpoint on its way dropped its last whole version](renamed-checkpoint-drops-last-whole-version.md)
 - [A new mirror's beginning of a renamed file displaced the whole one](renamed-file-lost-to-remade-mirror.md)
 - [After the cluster's folder was renamed, replaced hosts were left running](renamed-folder-leaves-old-hosts-running.md)
+- [Packets for a device's former address were `delivered`](renumbered-device-delivered-to-nobody.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
 - [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
@@ -379,6 +382,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A healthy host was lost if it had given its satellites away and still held a long queue](resting-host-holds-a-long-queue.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
+- [A sweep did not warn of a stale mapping if the run put the bytes back](restored-file-goes-stale-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
@@ -390,6 +394,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A run that was removed while a host was being added came back broken](rm-after-adding-a-host-leaves-a-broken-run.md)
 - [On a full btrfs, `rm` destroyed a run and could not finish](rm-fails-on-full-btrfs.md)
 - [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
+- [Rotating two files removed one from both mirrors](rotation-in-a-second-walk-empties-mirrors.md)
 - [Two times that round alike ran as two arms](rounded-values-make-twin-arms.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
