@@ -56,3 +56,25 @@ The spread is not only noise. The cell with the longest round trip averaged 0.58
 | `earlier-formats.toml`, and the warnings in unit tests | Only the newest format's number changed, beside new samples and warnings |
 
 The other files lost only imports or set-up, or have an entry in [the first](changed-tests-of-0.5.1.md), [second](changed-tests-since-7c64d223.md) or [third check](changed-tests-since-004af504.md).
+
+## The later changes, up to 6aa21f81
+
+Another model, which wrote none of them, read these. It ran nothing, and changed no test.
+
+| test | verdict | why |
+|---|---|---|
+| `test_what_a_failed_search_discards_is_not_delivered_though_the_next_succeeds` | Weaker | The count of `delivered` rows had to equal what the device received. Now only the first and last rows are checked, so a wrong fate between them passes. The count was unsteady: [about one stream in ten lost a packet](bugs/delivered-to-nobody-on-a-lan.md) as a round failed, which is put down to the endpoint's kernel |
+| `test_stock_kernel.py`, all four | Weaker on time | Same scripts and assertions, but the guest's clock is three to six times as slow. Every limit inside the guest, such as the stop at 5 s behind, is that much looser |
+| `test_the_far_side_of_a_partition_makes_no_result_of_its_own`, `test_a_majority_without_the_client_makes_no_result_until_the_sides_meet` | Same assertions, another workload | A run of 4 s could end before the cut. It is now set to 600 s, and each side is stopped after the cut. So neither test covers sides that reach the run's `duration` while they are apart |
+| `test_a_slow_client_keeps_a_majority_that_has_finished_up` | Weaker in its set-up | It no longer asks that `status` has h0 down at the deadline after the cut, and waits for h0's log instead. Its last assertion is the same. `test_a_majority_that_has_finished_stays_up` still asks that of the same cut |
+| `test_a_slow_name_server_loses_no_host_and_hides_no_run` | Slightly weaker | It bars all five connections, the new spare one too, but still waits for only four new ones. Its assertions are the same |
+| `test_a_pause_near_the_limit_is_either_late_or_a_loss[2.3]` | As strict as the promise | The pause grows by the time for which the other hosts' heartbeat threads waited for a core. [The promise](../docs/promises.md) does not count time for which those hosts stand still. On idle cores it is as before |
+| `test_a_host_that_was_not_in_an_unsealed_run_does_not_pass_over_it` | Follows a deliberate change | Hosts with a read-only disk now hand over their unsealed records. It asked that `up` refuse, and now that `fetch last` give an `incomplete` result with epochs. The disk fails at 2 s, not at the start. The refusal of `last` before that is the same |
+| `test_changes_that_leave_no_old_bytes_behind_get_no_warning` | Follows a deliberate change | [`touch` now gets the warning](bugs/sweep-maps-stale-temporary-file.md), so the file is only opened for writing |
+| `test_the_links_of_a_lost_controller_count_for_the_next` | Follows a deliberate change | It also expects the lost controller in `apps` |
+| `Machines.streams`, and its other callers | As strict | It waits for five connections. Each caller bars the same stream as before |
+| `test_a_packet_is_delivered_only_if_somebody_answers_for_its_address` | As strict | It waits until the neighbour's entry is not `INCOMPLETE`, rather than `FAILED`. Same fates |
+| `Notices.APlanThatASecondChangeAltersIsDueOnceThatIsKnown` | Stricter | It checks the whole order, and also a publisher that wakes late |
+| `test_a_ground_link_has_its_own_delay_until_a_trace_gives_one` | Stricter | The times must be equal, not within 0.2 ms |
+| Open bugs' tests of twelve hosts on two cores, a live end of a fade, and a host that returns by hand | As strict or stricter | Moved to `tests/system`. The first has the same cut and assertion, but now runs alone. The others have more cases |
+| `RestingSeeds`, `MirroredFiles`, `SupersededMirrors`, `Detours`, `test_check_gives_no_figure_that_only_a_run_can`, `test_a_copy_that_was_made_non_blocking_soon_takes_any_write`, `test_a_host_that_died_before_a_third_came_up_writes_no_other_result`, `test_a_run_that_may_have_read_old_bytes_is_not_counted_in_silence` | As strict | Set-up is shared with new cases. The old cases keep their seeds and assertions |
