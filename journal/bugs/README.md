@@ -7,6 +7,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
+- [A deserted run gets no result if a host that was down throughout is dropped](dropped-idle-host-leaves-run-unsaved.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
@@ -194,6 +195,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A joining host's tombstone hid that a result was missing](foreign-tombstone-hides-a-missing-result.md)
 - [Packets that a device received through a forwarded port were `no_link`](forwarded-port-received-but-no-route.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
+- [A full disk with only a run's revision never took its removal](full-bystander-never-takes-a-removal.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
 - [A full disk made another cluster's tombstone count](full-disk-makes-foreign-tombstone-count.md)
 - [A full disk never took a removal from before a host was added](full-disk-never-takes-an-older-removal.md)
@@ -242,6 +244,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Late packets were recorded as on time in a long drain](late-packets-on-time-in-a-long-drain.md)
 - [A late view was listed again after a host's loss](late-view-listed-again-after-loss.md)
 - [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
+- [Lent hosts lost their result if one came back with a new disk](lent-hosts-lose-result-with-one-new-disk.md)
 - [Hosts that were lent in two steps lost their result on their return](lent-hosts-lose-their-result-on-return.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
@@ -429,6 +432,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skip` missed an inner key of a line that has rows](skip-misses-nested-key-in-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
 - [`synthetic.skipped` lacked a lost host's share](skipped-lacks-a-lost-hosts-share.md)
+- [A removed run came back if an old host started late](slow-heir-revives-removed-run.md)
 - [A slow `status` had the larger side down](slow-status-has-the-larger-side-down.md)
 - [Small objects overstated goodput](small-objects-overstate-goodput.md)
 - [A socket that was given standard output's flags stayed blocking](socket-with-outputs-flags-blocks.md)
@@ -446,6 +450,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The report's stalls read as one number](stalls-read-as-one-number.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
 - [A holder that was stopped vouched for a run that went on](stopped-holder-vouches-for-a-live-run.md)
+- [A host that was stopped in mid-run wrote a second result](stopped-run-host-writes-second-result.md)
 - [A stopped run's last rows in `buckets.csv` read low](stopped-runs-last-bucket-reads-low.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
 - [A stored scenario's trace changed its meaning](stored-trace-changes-its-meaning.md)

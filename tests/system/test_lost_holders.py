@@ -327,6 +327,22 @@ def test_holders_that_end_after_calling_a_silent_host_vouch_for_nothing_and_coun
     assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
 
 
+def test_a_host_that_was_stopped_in_the_run_writes_no_other_result(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = MirroredRun(skein, cluster, 2)
+    wait_until(lambda: any("h2" in note.read_text() for note in run.files("h1", "attended/*")), "h1's note")
+    stopped = cluster.pid("h1")
+    os.kill(stopped, signal.SIGTERM)
+    wait_until(lambda: stopped not in skein.processes(), "its end", timeout=90)
+    skein("stop", *cluster.options, expect=None)
+    assert "\nsaved: " in run.client.wait().stdout
+    for name in "h0", "h2":
+        kill(cluster.pid(name))
+        shutil.rmtree(cluster.folder / name / "store")
+    skein("cluster", "up", cluster.file, expect=None)
+    skein("fetch", run.id, "--out", "after", *cluster.options, expect=INCOMPLETE)
+
+
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):
     cluster = local_cluster(3)
     head, *hosts = cluster.file.read_text().split("[[hosts]]")

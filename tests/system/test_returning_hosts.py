@@ -220,14 +220,18 @@ class Lender:
         }
 
 
-def test_hosts_that_were_lent_one_after_the_other_bring_their_result_back(skein, local_cluster):
-    lab = Lender(skein, local_cluster(3), 0, 1, 2)
+@pytest.mark.parametrize("has_new_disk", [False, True])
+def test_hosts_that_were_lent_one_after_the_other_bring_their_result_back(skein, local_cluster, has_new_disk):
+    cluster = local_cluster(3)
+    lab = Lender(skein, cluster, 0, 1, 2)
     lab.up(lab.own, 0, 2)
     lab.up(lab.lent, 1)
     lab.remove(lab.own)
     lab.up(lab.own, 0)
     lab.up(lab.lent, 1, 2)
     skein("cluster", "down", lab.lent)
+    if has_new_disk:
+        shutil.rmtree(cluster.folder / "h2/store")
     lab.up(lab.own, 0, 1, 2)
     assert lab.listed() == {lab.run: "saved"}
 

@@ -41,10 +41,10 @@ bool may_have_been_saved(const RunView& view, size_t hosts) {
   if (unfinished == 0 || view.find({kLeftToHosts}) != nullptr) return false;
   // Only a disk that mirrored a run's only host can tell which others there were.
   if (std::popcount(unfinished) >= 2 || (hosts == 1 && !view.has_outside_witness)) return true;
-  // The second may be outside the run, if no host of the run outlived the first.
+  // The second may be outside the run. A whole part does not show that its host outlived the first: it may
+  // have been stopped.
   const size_t lost_in_run = hosts - std::min(hosts, view.witnesses);
-  return (unfinished | view.cut_hosts()) == first_hosts(hosts) && lost_in_run > 0 &&
-         view.lost_disks > lost_in_run;
+  return lost_in_run > 0 && view.lost_disks > lost_in_run;
 }
 
 // Its host's mirrors may have synced nothing yet, and no more is to be had of it. Any host but the first

@@ -5,10 +5,12 @@
 namespace skein {
 namespace {
 
-// It is being put back into the cluster that made the removal, and has served no other meanwhile.
-bool returns_to(const Roll& roll, const Inventory& held) {
-  return std::ranges::find_first_of(held.kin, roll) != held.kin.end();
+bool share_a_host(const Roll& one, const Roll& other) {
+  return std::ranges::find_first_of(one, other) != one.end();
 }
+
+// It is being put back into the cluster that made the removal, and has served no other meanwhile.
+bool returns_to(const Roll& roll, const Inventory& held) { return share_a_host(held.kin, roll); }
 
 bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& held, const std::string& run) {
   if (roll.empty()) return true;
@@ -17,16 +19,27 @@ bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& h
   return roll.contains(entry) || returns_to(roll, held);
 }
 
-// Hosts that come together may come from another cluster, so they do not count as each other's kin. One
-// that has not answered may be among them.
+// Hosts that come together may come from another cluster, so they do not count as each other's kin.
 void forget_fellow_travellers(std::vector<std::pair<HostId, Inventory>>& inventories,
                               const std::vector<std::string>& entries) {
-  Roll arriving(entries.begin(), entries.end());
+  Roll arriving;
   for (const auto& [host, inventory] : inventories) {
-    if (inventory.kin.empty()) arriving.erase(entries[index_of(host)]);
+    if (!inventory.kin.empty()) arriving.insert(entries[index_of(host)]);
   }
   for (auto& [host, inventory] : inventories)
     std::erase_if(inventory.kin, [&](const std::string& entry) { return arriving.contains(entry); });
+}
+
+// A host that has not answered may be arriving too. Moves those out of each host's kin, and returns them.
+std::map<HostId, Roll> set_silent_kin_aside(std::vector<std::pair<HostId, Inventory>>& inventories,
+                                            const std::vector<std::string>& entries) {
+  Roll silent(entries.begin(), entries.end());
+  for (const auto& [host, inventory] : inventories) silent.erase(entries[index_of(host)]);
+  std::map<HostId, Roll> aside;
+  for (auto& [host, inventory] : inventories) {
+    for (const std::string& entry : silent) aside[host].insert(inventory.kin.extract(entry));
+  }
+  return aside;
 }
 
 }  // namespace
@@ -34,6 +47,7 @@ void forget_fellow_travellers(std::vector<std::pair<HostId, Inventory>>& invento
 Removals judge_removals(std::vector<std::pair<HostId, Inventory>>& inventories,
                         const std::vector<std::string>& entries, const std::set<HostId>& lapsed) {
   forget_fellow_travellers(inventories, entries);
+  std::map<HostId, Roll> silent_kin = set_silent_kin_aside(inventories, entries);
   Removals removals;
   for (const auto& [host, inventory] : inventories) {
     for (const auto& [run, roll] : inventory.rolls) removals.upheld[run].insert(roll.begin(), roll.end());
@@ -48,6 +62,7 @@ Removals judge_removals(std::vector<std::pair<HostId, Inventory>>& inventories,
           is_meant_for(removal->second, entries[index_of(host)], held, key.run))
         return;
       removals.overruled[key.run] = host;
+      if (share_a_host(silent_kin[host], removal->second)) removals.undecided.insert(key.run);
       removals.upheld.erase(removal);
     };
     for (const ObjectInfo& info : inventory.objects) weigh(info.key);

@@ -9,6 +9,7 @@ namespace skein {
 struct Removals {
   RollsByRun upheld;
   std::map<std::string, HostId> overruled;  // With a host that keeps the run.
+  std::set<std::string> undecided;  // Overruled only until a host answers, which may be the keeper's kin.
 };
 
 // Takes the overruled tombstones out of the inventories. `entries` is as StoreNetwork::roll_entries. What the

@@ -179,6 +179,7 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
   }
   Removals removals = judge_removals(inventories, peers_.network().roll_entries(), lapsed_);
   for (const auto& [removed, roll] : inventories.front().second.rolls) {
+    if (removals.undecided.contains(removed)) continue;
     if (const auto keeper = removals.overruled.find(removed); keeper != removals.overruled.end())
       withdraw_removal(removed, roll, keeper->second);
   }

@@ -92,6 +92,7 @@ void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster
     };
     add_to_roll(run, roll);
     if (!is_removed(run) && !roll.empty() && !std::ranges::includes(roll, cluster)) {
+      disk_->remove(kSpareFolder);
       make_room();
       add_to_roll(run, roll);
       if (!is_removed(run))

@@ -71,7 +71,10 @@ Inventory take_inventory(Store& store, Attendance& attendance, std::string_view 
   Inventory inventory{.caught_up = attendance.is_caught_up(), .attended = attendance.has_attended(run)};
   const Arrival arrival = attendance.arrival();
   if (arrival != Arrival{}) inventory.kin = store.kin(Kin::kHeirs);
-  if (arrival.is_joining) inventory.kin.merge(store.kin(Kin::kCompany));
+  if (arrival.is_joining) {
+    inventory.kin.merge(store.kin(Kin::kCompany));
+    inventory.kin.insert("itself");  // It is no host's entry. So even a new disk is seen to arrive.
+  }
   const auto note_running = [&] {
     for (std::string& open : attendance.open_runs()) {
       if (run.empty() || open == run) inventory.running.push_back(std::move(open));
