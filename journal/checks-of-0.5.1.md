@@ -79,7 +79,7 @@ Three models checked e2963478, three more tried to break the fixes that followed
 | 82860e88 | 84 random traced queues did not depend on `duration` or on the hosts. 14 streams on a LAN matched their receivers, but for up to 26 packets at a change |
 | 9ccca13c | 24 runs with random faults, half of them with queues of a minute, kept the promises about packets. About 140 offline scenarios with long queues, and 65 with the balancer, gave one answer on one host and on several |
 
-The machine's load was 50 to 380, so none of this shows that a run keeps time. Again, over half of the finds in the fixes were caused by them. Naming the hosts in a tombstone, with the notes of disks, caused ten, in two rounds. Nobody followed these leads:
+The machine's load was 50 to 380, so none of this shows that a run keeps time. Again, over half of the finds in the fixes were caused by them. Naming the hosts in a tombstone, with the notes of disks, caused twelve, in three rounds. The repairs of the last round had no independent check. Nobody followed these leads:
 
 - One cut link, just after a kill, lost a second host. That did not repeat in three tries. Three cuts of 1.4 to 1.7 s, 0.15 s apart, lost a host once.
 - With held outages and a cell, a packet is dropped for its wait after up to 61.4 s, not 60.

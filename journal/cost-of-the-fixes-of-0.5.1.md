@@ -77,3 +77,16 @@ e2963478 and 9ccca13c ran in turns, four times each, on a guest that waited for 
 | `tcp-64` at scale 1, in thousands of packets a second | 67 (65 to 73) | 67 (61 to 71) |
 
 No difference passes the spread. None of these loads has a LAN. [A check found a large cost there](bugs/lan-gate-asks-kernel-for-every-packet.md), whose repair was not timed in turns.
+
+## All the fixes together
+
+f127570a (0.5.0) and 10c1e3aa ran in turns, five times each. The guest waited for 6 to 50 s in a turn, and for 500 s in the first, so the ranges are wide.
+
+| load | 0.5.0 | 10c1e3aa |
+|---|---|---|
+| Halyard at scale 2.5 | 8.5 (8.2 to 24.6) | 7.0 (6.6 to 29.4) |
+| Halyard at scale 1, on three hosts | 6.6 (5.5 to 16.7) | 6.1 (5.8 to 21.9) |
+| Halyard at scale 0.5, with `balance` | 6.4 (4.8 to 9.9) | 5.5 (4.4 to 7.3) |
+| 400,000 web users | 5.0 (3.8 to 21.9) | 4.9 (4.0 to 5.6) |
+| `tcp-64` at scale 1, in thousands of packets a second | 45 (40 to 72) | 41 (36 to 44) |
+| `tcp-64` at scale 3, likewise | 335 (111 to 375) | 321 (65 to 382) |

@@ -4,8 +4,8 @@
 
 **How it showed.** A host with no copy of the run had a full disk, and missed an `rm`. Once another host was added, every `cluster up` exited 5.
 
-**Cause.** Only the run's own objects made room for the tombstone's roll.
+**Cause.** Only the run's parts made room for the tombstone's roll.
 
-**Fix.** The store's spare files go too.
+**Fix.** The store's spare files go too. That alone did not mend it, since only btrfs has them. If the roll still does not fit, the revisions go, after the parts' removal is synced.
 
-**Test.** Only the check's own script, on a full tmpfs.
+**Test.** `OneStore.ARunsObjectsMakeRoomForItsTombstonesRoll`.

@@ -82,11 +82,11 @@ void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster
   if (!is_run_name(run)) throw StoreError(run + " cannot name a run");
   {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
-    // If the disk is too full for the tombstone, some objects must go first. The revisions stay, so that no
-    // crash can leave parts that pass for a new result.
-    const auto make_room = [&] {
+    // If the disk is too full for the tombstone, some objects must go first. The revisions go last, so that
+    // no crash can leave parts that pass for a new result.
+    const auto make_room = [&](bool of_revisions = false) {
       for (const std::string& name : disk_->names_in(path_in(kRunsFolder, run))) {
-        if (may_be_object({run, name}) && !name.starts_with(kRevisionPrefix))
+        if (may_be_object({run, name}) && name.starts_with(kRevisionPrefix) == of_revisions)
           disk_->remove(path_of({run, name}));
       }
     };
@@ -95,6 +95,11 @@ void Store::remove(const std::string& run, const Roll& roll, const Roll& cluster
       disk_->remove(kSpareFolder);
       make_room();
       add_to_roll(run, roll);
+      if (!is_removed(run) && has_objects(*disk_, run)) {
+        disk_->sync_folder(path_in(kRunsFolder, run));
+        make_room(/*of_revisions=*/true);
+        add_to_roll(run, roll);
+      }
       if (!is_removed(run))
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device),
                                 "note the removal of " + run);

@@ -198,9 +198,10 @@ TEST_F(OneStore, ATombstoneThatIsNotMeantForEveryHostIsNotLeftWithoutItsRoll) {
 
 TEST_F(OneStore, ARunsObjectsMakeRoomForItsTombstonesRoll) {
   store_.put(kPartKey, "content");
+  store_.put({"run-1", "revision-0"}, "content");
   const FileSizeLimit limit{0};
   EXPECT_THROW(store_.remove("run-1", {"a"}, {"a", "b"}), std::system_error);
-  EXPECT_FALSE(fs::exists(file()));
+  EXPECT_TRUE(fs::is_empty(file().parent_path()));
 }
 
 TEST(StoreMessage, SurvivesMutation) {
