@@ -87,3 +87,16 @@ The machine's load was 50 to 380, so none of this shows that a run keeps time. A
 - 28 of 200 random previews of `check` missed their runs, most with held outages or cells. That was before the last fix to cells.
 - The balancer lost 10% in one steady case, where it had lost 8.3%.
 - A stale mirror may stand in for a newer one if both files begin with zeros. That is from reading.
+
+## The release's checks
+
+These were made by a model, on 8d685c30 unless a row says otherwise.
+
+| check | outcome |
+|---|---|
+| `scripts/demo` and `scripts/test`, in a fresh clone | The tests passed. The demo ran and wrote its report, and was `late` under a load of over 100 |
+| The Debian package and the wheel, installed outside the checkout | The one ran the demo, and the other read its result |
+| Stores that 9bb883b, f811ea2, b367377, d84b045, 47f0170, 17816e80 and f127570a wrote | Each release made a local run, a cluster's run and one with a killed host. All 21 were fetched with the same files and values, but for the report and its checksum |
+| The examples of f127570a, under that release's own tests | 74 of 77 tests passed. Two meet the fleet's name in `to`, and one the lost controller in `apps`. The changelog names both changes |
+| The 131 scripts that showed 0.5.0's bugs, on 10c1e3aa | 130 passed beside other work. The long cut in loose order stopped as behind there, and passed on an idle machine with 8d685c30. The store's 18 passed again on that too |
+| Halyard on eight hosts of an idle machine, with the `starlink` preset's queues and background users, and one host killed | Four runs, at scales 0.01 and 0.05 in both orders, were `degraded` and saved. None stopped, and each kept the five promises |

@@ -90,3 +90,5 @@ f127570a (0.5.0) and 10c1e3aa ran in turns, five times each. The guest waited fo
 | 400,000 web users | 5.0 (3.8 to 21.9) | 4.9 (4.0 to 5.6) |
 | `tcp-64` at scale 1, in thousands of packets a second | 45 (40 to 72) | 41 (36 to 44) |
 | `tcp-64` at scale 3, likewise | 335 (111 to 375) | 321 (65 to 382) |
+
+The load at scale 1 looked slower, so it was timed alone against 8d685c30, seven times each, on a guest that waited for under 0.1 s. 0.5.0 carried 65 (60 to 70) thousand packets a second, and the fixes 65 (57 to 72).
