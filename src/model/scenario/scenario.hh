@@ -408,7 +408,7 @@ struct TimeSettings {
   }
 };
 
-inline constexpr int kScenarioFormat = 10;  // The latest.
+inline constexpr int kScenarioFormat = 11;  // The latest.
 
 struct Scenario {
   int format = kScenarioFormat;

@@ -53,7 +53,8 @@ std::string told_scenario(const Scenario& scenario) {
   }
   const std::string own = fmt::format("format {}", scenario.format);
   for (std::string warning : scenario.warnings) {
-    if (const size_t at = warning.find(own); at != std::string::npos) warning[at + own.size() - 1] = 'N';
+    if (const size_t at = warning.find(own); at != std::string::npos)
+      warning.replace(at, own.size(), "format N");
     text += fmt::format("  warning: {}\n", warning);
   }
   return text;
