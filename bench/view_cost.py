@@ -60,7 +60,7 @@ def main() -> None:
     try:
         # By then the plots' minute is full.
         time.sleep(65)
-        assert run.poll() is None, "the run ended early; try a lower --scale"
+        assert run.poll() is None, "the run ended early; give it more cores"
         hosts = [int(pid) for pid in Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().split()]
         asyncio.run(measure("no view", hosts, []))
         view = subprocess.Popen([SKEIN, "status", "--view-address", "0"], stderr=subprocess.PIPE)

@@ -10,7 +10,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A deserted run gets no result if a host that was down throughout is dropped](dropped-idle-host-leaves-run-unsaved.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
-- [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
 - [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
 - [After a host's loss, a synthetic terminal still sends up to 400 ms of its queue](terminal-keeps-sending-after-a-loss.md)
 - [Where outages hold, a live rise in rate cannot save a packet whose turn was skipped](live-lift-after-a-skipped-turn.md)
@@ -511,3 +510,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Varying a loss did nothing under a trace](varied-loss-undone-by-a-trace.md)
 - [A row with a rate of 0 counted as an answered ping](zero-rate-row-hides-unanswered-pings.md)
 - [Rows with a rate of 0 made every gap between pings an outage](zero-rate-rows-make-every-ping-gap-an-outage.md)
+
+## Fixed in 0.6.0
+
+- [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
+- [skein advised a lower `--scale`, which changes real packets' answers](advised-scale-changes-the-answer.md)

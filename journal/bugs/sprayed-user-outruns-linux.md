@@ -7,6 +7,7 @@
 **Cause.** Known only in part. `TCP_INFO` was read every 3 ms in three real runs. Each left slow start at 1,100 to 1,350 packets and halved, as the user does. Each then found 4 to 13 more packets lost as that recovery ended, and halved again, to about 300. In one, 1,472 packets were outstanding under a window of 668.
 So Linux probably stalls on a socket buffer behind the hole, and sends a burst when that fills. Users have no socket buffer, and send no particular packet again, so they have no hole to stall behind.
 
-**Fix.** None yet. A second halving after every reordered slow start would fit this case, but would be a constant tuned to it. A right fix gives users a receive window and numbered repairs, which is a new model.
+**Fix.** Scenario format 11 refuses users that back off with `split = "packet"`. A second halving after every reordered slow start would fit this case, but would be a constant tuned to it. A right model gives users a receive window and numbered repairs.
+An earlier format only warns, so that its results still open and replay. No code could go: those replays need the receiver's reordering window, and so does any flow whose route changes. Open-loop load `along` a path may still be split by packet.
 
-**Test.** `tests/open_bugs/test_sprayed_users.py`.
+**Test.** `test_users_whose_packets_would_take_several_ways_are_refused` in `tests/system/test_users.py`.

@@ -45,6 +45,7 @@ enum class Flaw : uint8_t {
   kReservedName,
   kIdleSetting,
   kUndoneSetting,
+  kSprayedUsers,
 
   kMissingStep,
   kRoutesOfAnotherTime,

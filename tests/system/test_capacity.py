@@ -176,7 +176,7 @@ def test_a_run_that_will_not_fit_says_so_and_goes_ahead(skein):
     assert not fit["fits"] and 0 < fit["most_scale"] < 1
     run = skein.start_run(settings, "--cores", one_core())
     assert run.result().summary["synthetic"]["offered"] > 0
-    assert "unlikely to fit" in run.stderr and "--scale 0." in run.stderr
+    assert "unlikely to fit" in run.stderr and "--scale" not in run.stderr
 
     light = skein.start_run(settings, "--cores", one_core(), "--scale", fit["most_scale"] / 2)
     light.result()

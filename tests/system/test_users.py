@@ -98,8 +98,17 @@ def test_a_user_fills_a_path_that_reorders_its_packets(skein):
         terminals=ends,
         terminal={"up_rate": "10 Mbit/s", "queue": "100 ms"},
         routing={"metric": "hops", "equal_cost": True, "split": "packet"},
+        format=10,
     )
     assert users_of(skein, settings)[0]["goodput_bps"] > 7e6
+
+
+def test_users_whose_packets_would_take_several_ways_are_refused(skein):
+    settings = sprayed(1, "1 s")
+    assert "twice what Linux" in " ".join(skein.run(settings, "--offline").summary["warnings"])
+    del settings["format"]
+    refusal = skein("check", skein.write(settings), expect=BAD_INPUT)
+    assert 'write split = "flow"' in refusal.stderr
 
 
 @pytest.mark.parametrize("seed", [5, 10, 11, 38])

@@ -116,11 +116,11 @@ double Fit::most_scale(double scale) const {
   return std::stod(fmt::format("{:.2g}", std::floor(most / unit) * unit));
 }
 
-std::string Fit::remedy(double scale) const {
-  if (headroom == 0) return "no --scale would fit";
+std::string Fit::remedy() const {
+  if (headroom == 0) return "it would not fit even without synthetic traffic";
   if (headroom >= 1) return fmt::format("--workers {} would fit", workers);
-  return fmt::format("--scale {}{} would fit", most_scale(scale),
-                     needs_more_workers ? fmt::format(" --workers {}", workers) : "");
+  return fmt::format("there is room for {:g} times its synthetic traffic{}, so use more cores or hosts",
+                     most_scale(1), needs_more_workers ? fmt::format(" with --workers {}", workers) : "");
 }
 
 Fit judge_fit(const Survey& found, std::span<const HostRoom> rooms, std::span<const HostNeeds> needs) {

@@ -19,8 +19,8 @@ struct Fit {
   bool fits() const { return problems.empty(); }
   // The highest --scale that fits, rounded down to two figures, given the present one.
   double most_scale(double scale) const;
-  // Such as "--scale 0.4 would fit". Requires a problem.
-  std::string remedy(double scale) const;
+  // Requires a problem. It is never a lower --scale, which changes what real packets meet.
+  std::string remedy() const;
 };
 
 Fit judge_fit(const Survey& found, std::span<const HostRoom> rooms, std::span<const HostNeeds> needs);

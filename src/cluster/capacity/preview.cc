@@ -233,8 +233,9 @@ Json cells_json(const Network& network, const Demand& demand) {
 Json fit_json(const Fit& fit, double scale) {
   return {{"fits", fit.fits()},
           {"problems", fit.problems},
-          {"remedy", fit.fits() ? Json{} : Json(fit.remedy(scale))},
-          {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))}};
+          {"remedy", fit.fits() ? Json{} : Json(fit.remedy())},
+          {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))},
+          {"headroom", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(1))}};
 }
 
 std::vector<HostPower> powers_of(const Network& network, const Demand& demand,

@@ -203,9 +203,9 @@ Lines verdict(const Json& preview) {
   const Json& fit = preview["fit"];
   Lines lines = fit["problems"];
   if (fit["fits"]) {
-    lines = {fit["most_scale"].is_null()
-                 ? "yes"
-                 : fmt::format("yes, up to --scale {}", fit["most_scale"].get<double>())};
+    lines = {fit["headroom"].is_null() ? "yes"
+                                       : fmt::format("yes, with room for {:g} times its synthetic traffic",
+                                                     fit["headroom"].get<double>())};
   } else {
     lines.insert(lines.begin(), "no; " + text_of(fit["remedy"]));
   }

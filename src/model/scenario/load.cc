@@ -54,6 +54,28 @@ void read_run(Section& top, Scenario& scenario, const std::filesystem::path& fil
   scenario.grace = top.time("grace", {Dimension::kTime, "0 s", "5 min"}, "2 s");
 }
 
+// `scaled_by` is what --scale has already done to the rates, so that a stored scenario warns too.
+void warn_of_slowed_links(Reading& reading) {
+  constexpr double kLargeShare = 0.1;
+  Section& top = reading.top;
+  const double scale = reading.scale * (top.has("scaled_by") ? top.number("scaled_by", 0, 1e100) : 1);
+  top.resolve("scaled_by", scale == 1 ? "" : fmt::format("{:#}", scale));
+  const Scenario& scenario = reading.scenario;
+  if (scale >= 1 || scenario.endpoints.size() < 2) return;
+  double slowest_bps = std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps);
+  if (!scenario.gateways.empty()) slowest_bps = std::min(slowest_bps, scenario.gateway.bucket.rate_bps);
+  // The terminals' traffic may all meet on one link, and nothing limits that between servers.
+  double real_bps = std::ranges::count_if(scenario.endpoints, &Endpoint::is_server) > 1 ? slowest_bps : 0;
+  for (const Endpoint& endpoint : scenario.endpoints)
+    if (!endpoint.is_server() && !endpoint.link.is_ground) real_bps += endpoint.settings.top_rate_bps();
+  if (real_bps < kLargeShare * slowest_bps) return;
+  reading.warn(
+      fmt::format("--scale {:g} slows shared links to {:g} Mbit/s, of which real traffic can take {:.0f}%, "
+                  "so its delay and "
+                  "loss are those of the thinner links, and not of the scenario as written",
+                  scale, slowest_bps / 1e6, 100 * std::min(real_bps / slowest_bps, 1.0)));
+}
+
 void read_record(Section& section, Scenario& scenario) {
   scenario.record_hops = section.flag("hops", false);
   scenario.record_buckets = section.flag("buckets", false);
@@ -71,12 +93,12 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
                                    overrides.varied, overrides.arm, &uses);
   refuse_later_format(table);
-  Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",   "on_host_loss",
-                          "arms",     "checks",    "tolerance",    "end_with", "presets", "time",
-                          "earth",    "shells",    "satellite",    "isl",      "gateway", "terminal",
-                          "gateways", "terminals", "endpoints",    "apps",     "traffic", "handover",
-                          "notices",  "events",    "record",       "endpoint", "changes", "cells",
-                          "pops",     "fibre",     "host_timeout", "routing"}};
+  Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",    "on_host_loss",
+                          "arms",     "checks",    "tolerance",    "end_with", "presets",  "time",
+                          "earth",    "shells",    "satellite",    "isl",      "gateway",  "terminal",
+                          "gateways", "terminals", "endpoints",    "apps",     "traffic",  "handover",
+                          "notices",  "events",    "record",       "endpoint", "changes",  "cells",
+                          "pops",     "fibre",     "host_timeout", "routing",  "scaled_by"}};
   Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
   reading.variables = std::move(uses);
   reading.scenario.format =
@@ -93,6 +115,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   require_heirs_of_defaults(reading, table);
   require_uses_of_variables(reading);
   warn_of_late_starts(reading);
+  warn_of_slowed_links(reading);
   top.for_unread_keys([&](const Section& section, std::string_view key) {
     reading.reject(Flaw::kIdleSetting, section, key,
                    "beside the other settings this has no effect; remove it");
@@ -101,10 +124,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   restore_rounding(rounding, reading.scenario);
   reading.scenario.reading_bytes = inputs.reading_bytes();
   LoadedScenario loaded{std::move(reading.scenario), inputs.take_copies()};
-  std::string& resolved = loaded.bundle[kScenarioEntry];
-  if (overrides.scale != 1)
-    resolved = fmt::format("# The rates below include --scale {}.\n", overrides.scale);
-  resolved += top.resolved();
+  loaded.bundle[kScenarioEntry] = top.resolved();
   if (std::string text = rounding_text(loaded.scenario.events); !text.empty())
     loaded.bundle[kRoundingEntry] = std::move(text);
   return loaded;

@@ -36,6 +36,13 @@ void read_routing(Reading& reading) {
   routing.metric = static_cast<RoutingSettings::Metric>(section.choice("metric", {"distance", "hops"}));
   routing.equal_cost = section.flag("equal_cost", false);
   routing.splits_by_packet = section.choice("split", {"flow", "packet"}) == 1;
+  if (routing.splits_by_packet && std::ranges::any_of(reading.scenario.traffic, [](const Traffic& traffic) {
+        return traffic.users && traffic.users->backs_off() && traffic.users->flows > 0;
+      })) {
+    reading.reject(Flaw::kSprayedUsers, section, "split",
+                   "users that back off can get twice what Linux's TCP does when their packets take several "
+                   R"(ways; write split = "flow", or send that traffic from applications)");
+  }
 
   const Nanos written = section.time("convergence", {Dimension::kTime, "0 s", "120 s"}, "0 s");
   const Nanos epoch = reading.scenario.time.epoch;

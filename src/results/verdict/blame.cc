@@ -134,7 +134,7 @@ class Inquiry {
                     : fmt::format(
                           "through bursts of its own work, with its busiest thread {:.0f}% busy on average.",
                           busy)) +
-               " Lower `--scale`, or add cores or hosts.";
+               " Add cores or hosts.";
       case Cause::kStalls:
         return fmt::format(
             "with its busiest thread only {:.0f}% busy, so it was stalled. Stop other work on "

@@ -55,8 +55,7 @@ std::optional<size_t> fewer_hosts(const Scenario& scenario, const std::vector<Ho
   });
 }
 
-std::future<void> warn_if_unfit(Scenario scenario, double scale, const ChosenHosts& chosen,
-                                const RunOptions& options) {
+std::future<void> warn_if_unfit(Scenario scenario, const ChosenHosts& chosen, const RunOptions& options) {
   return std::async(std::launch::async, [=, scenario = std::move(scenario)] {
     // Only one host is tried, and meanwhile, so that neither preview lasts into the run.
     auto fewer =
@@ -65,7 +64,7 @@ std::future<void> warn_if_unfit(Scenario scenario, double scale, const ChosenHos
       const Preview preview{scenario, rooms_for(scenario, chosen, options), kQuickSurvey};
       if (!preview.fit.fits()) {
         remark("skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",
-               fmt::join(preview.fit.problems, "; "), preview.fit.remedy(scale));
+               fmt::join(preview.fit.problems, "; "), preview.fit.remedy());
       }
     }
     if (const std::optional<size_t> count = fewer.get())

@@ -21,7 +21,7 @@ std::optional<size_t> fewer_hosts(const Scenario& scenario, const std::vector<Ho
 
 // Says on stderr if the scenario will not fit, or would do better on one host. It works while the hosts
 // start, and takes less time than they do. It never fails: the hosts say what is wrong with a scenario.
-[[nodiscard]] std::future<void> warn_if_unfit(Scenario scenario, double scale, const ChosenHosts& chosen,
+[[nodiscard]] std::future<void> warn_if_unfit(Scenario scenario, const ChosenHosts& chosen,
                                               const RunOptions& options);
 
 }  // namespace skein

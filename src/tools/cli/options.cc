@@ -21,8 +21,9 @@ void add_scenario_options(CLI::App& app, ScenarioOptions& options, std::vector<s
   app.add_option("--set", options.overrides.sets, "Override one setting; repeatable")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  app.add_option("--scale", options.overrides.scale,
-                 "Multiply synthetic traffic, and satellite, ISL and gateway rates")
+  app.add_option(
+         "--scale", options.overrides.scale,
+         "Study thinner or fatter links: multiply satellite, ISL and gateway rates, and synthetic traffic")
       ->type_name("K");
   CLI::Option* const arm =
       arms != nullptr

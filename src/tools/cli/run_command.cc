@@ -52,7 +52,7 @@ class RunCommand final : public Command {
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
     std::future<void> warning;
     given_.options.on_chosen = [&, &judged = scenario](const ChosenHosts& chosen) {
-      warning = warn_if_unfit(std::move(judged), given_.scenario.overrides.scale, chosen, given_.options);
+      warning = warn_if_unfit(std::move(judged), chosen, given_.options);
     };
     std::unique_ptr<HostHold> hold;
     {

@@ -88,7 +88,7 @@ Lineup choose_lineup(const std::vector<HostSpec>& hosts,
   if (!lineup.is_exact) {
     lineup.notes.push_back(
         fmt::format("the run will be `late`: in exact order these hosts fall {:.0f} ms further behind each "
-                    "second, and fewer cannot carry the load. Use a lower --scale, or a quicker network",
+                    "second, and fewer cannot carry the load. Use a quicker network, or larger hosts",
                     1e3 * chosen.pace.drift));
   }
   return lineup;

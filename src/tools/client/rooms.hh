@@ -22,7 +22,7 @@ std::vector<HostRoom> rooms_for(const Scenario& scenario, const std::vector<Host
 std::vector<HostRoom> rooms_for(const Scenario& scenario, const ChosenHosts& chosen,
                                 const RunOptions& options);
 // Notes a speed that was timed here, and returns it. One that is near the last note leaves that in force, so
-// that a --scale which was said to fit still does.
+// that a load which was said to fit still does.
 double note_speed(const Scenario& scenario, double hop_ns);
 
 }  // namespace skein

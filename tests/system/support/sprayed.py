@@ -7,6 +7,7 @@ FLOW = {"from": "a", "to": "b", "model": "bulk", "congestion_control": "reno", "
 def sprayed(seed, duration):
     ends = {"a": "Berlin", "b": "Mumbai"}
     return {
+        "format": 10,  # Later ones refuse it. Its results must still replay.
         "seed": seed,
         "duration": duration,
         "time": {"dilation": 0},

@@ -9,11 +9,11 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// The suggested scale must fit, and one a little higher must not.
+// The highest scale must fit, and one a little higher must not.
 void expect_scale_is_the_limit(double scale, const std::vector<HostRoom>& rooms, const char* problem) {
   const Fit fit = preview_of({.scale = scale}, rooms).fit;
   EXPECT_THAT(fit.problems, ElementsAre(HasSubstr(problem)));
-  EXPECT_THAT(fit.remedy(scale), HasSubstr("--scale"));
+  EXPECT_THAT(fit.remedy(), testing::Not(HasSubstr("--scale")));
   EXPECT_TRUE(preview_of({.scale = fit.most_scale(scale)}, rooms).fit.fits());
   EXPECT_FALSE(preview_of({.scale = fit.most_scale(scale) * 1.15}, rooms).fit.fits());
 }
@@ -110,13 +110,13 @@ TEST(Fit, AddsToAWeighedHostOnlyWhatItsRehearsalEndedTooSoonFor) {
 TEST(Fit, SuggestsMoreWorkersWhereThereAreCoresForThem) {
   HostRoom room = room_with(32);
   room.workers = 1;
-  EXPECT_THAT(preview_of({.scale = 100}, {room}).fit.remedy(100), testing::StartsWith("--workers"));
+  EXPECT_THAT(preview_of({.scale = 100}, {room}).fit.remedy(), testing::StartsWith("--workers"));
 }
 
 TEST(Fit, NoScaleHelpsIfTheTablesDoNotFit) {
   HostRoom room = room_with(8);
   room.memory_bytes = 1e6;
-  EXPECT_EQ(preview_of({}, {room}).fit.remedy(1), "no --scale would fit");
+  EXPECT_EQ(preview_of({}, {room}).fit.remedy(), "it would not fit even without synthetic traffic");
 }
 
 TEST(Fit, OneSatelliteCannotBeSharedBetweenWorkers) {

@@ -113,6 +113,22 @@ TEST(Scale, MultipliesSharedLinksAndTrafficOnly) {
   EXPECT_EQ(half.terminal_groups[0].settings.up.rate_bps, 8e6);
 }
 
+TEST(Scale, WarnsIfRealTrafficCanTakeMuchOfALinkThatItSlowed) {
+  const ScenarioBundle written{{"scenario.toml", R"(
+shells = [{ name = "s", altitude = "550 km", inclination = 53, planes = 4, per_plane = 4 }]
+satellite.rate = "40 Gbit/s"
+isl.rate = "10 Gbit/s"
+terminal = { up_rate = "10 Mbit/s", down_rate = "50 Mbit/s" }
+endpoints = [{ name = "a", lat = 0, lon = 0 }, { name = "b", lat = 0, lon = 9 }])"}};
+  EXPECT_THAT(resolve_bundle(written, {.scale = 0.5}).scenario.warnings, testing::IsEmpty());
+  const LoadedScenario slowed = resolve_bundle(written, {.scale = 0.05});
+  const auto warns = testing::ElementsAre(
+      HasSubstr("--scale 0.05 slows shared links to 500 Mbit/s, of which real traffic can take 20%"));
+  EXPECT_THAT(slowed.scenario.warnings, warns);
+  EXPECT_THAT(load_bundle(slowed.bundle).warnings, warns);
+  EXPECT_THAT(resolve_bundle(slowed.bundle, {.scale = 20}).scenario.warnings, testing::IsEmpty());
+}
+
 TEST(Set, TakesValuesAsTyped) {
   const Scenario scenario =
       load_full({{"handover.policy=sticky", "duration=5s", "seed=7", "name=2024", "record.hops=false",
