@@ -4,6 +4,7 @@ import csv
 import json
 import tomllib
 
+import pytest
 from support.program import APP_FAILED, FINISHED, LATE
 from support.scenario import scenario
 
@@ -44,3 +45,12 @@ def test_a_run_whose_iperf3_could_not_connect_does_not_count(skein):
     saved.write_text(json.dumps(json.loads(saved.read_text()) | {"verdict": "valid"}))  # It may be late.
     sweep_of(skein, app, expect=APP_FAILED)
     sweep_of(skein, app | {"measures": [{"file": "iperf3.json", "failure": ""}]}, expect=0)
+
+
+@pytest.mark.parametrize(
+    "command", ["iperf3 --client 127.0.0.1 --json", "curl --silent --write-out '%{json}' http://127.0.0.1:1/"]
+)
+def test_a_run_that_prints_its_failed_download_does_not_count(skein, command):
+    sweep_of(skein, {"command": f"{command}; true"}, expect=(APP_FAILED, LATE))
+    page = (skein.folder / "study/sweep.html").read_text()
+    assert "0 of 1 runs count" in page and "a.out reports error" in page

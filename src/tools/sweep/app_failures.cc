@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/csv.hh"
@@ -66,7 +67,34 @@ void look_in_json(std::string_view text, const std::string& sign, FileMeans& mea
   if (means.is_needed && !damage.empty()) means.refuse(damage);
 }
 
+bool is_word_for_error(std::string_view text) {
+  constexpr std::array<std::string_view, 6> kWords{"error",    "errormsg",      "error_msg",
+                                                   "errorMsg", "error_message", "errorMessage"};
+  return std::ranges::count(kWords, text) > 0;
+}
+
+// The word may be a key, as curl has it, or say what the object is, as in iperf3's stream of events.
+void look_in_object(const nlohmann::json& object, FileMeans& means) {
+  const auto text_of = [](const nlohmann::json& value) {
+    return value.is_string() ? value.get<std::string>() : value.dump();
+  };
+  for (const auto& [key, value] : object.items()) {
+    if (is_word_for_error(key) && is_set_value(value)) means.fail(key, text_of(value));
+    if (value == "error") means.fail("an error", text_of(object));
+  }
+}
+
 }  // namespace
+
+void look_for_error_objects(std::string_view text, FileMeans& means) {
+  if (!means.failure.empty() || !signs_of_failure(means, NamedMeasure::Form::kPointer).contains("/error") ||
+      text.find("\"error") == std::string_view::npos)
+    return;
+  const auto on_value = [&](JsonPath path, const nlohmann::json& value) {
+    if (path.empty() && value.is_object()) look_in_object(value, means);
+  };
+  read_json_values(text, {on_value, [](std::string_view /*problem*/) {}});
+}
 
 std::set<std::string> signs_of_failure(const FileMeans& means, NamedMeasure::Form form) {
   std::set<std::string> signs;
@@ -82,6 +110,7 @@ void look_for_failure(std::string_view text, NamedMeasure::Form form, FileMeans&
   if (text.empty()) return;
   for (const std::string& sign : signs_of_failure(means, form))
     (form == kPointer ? look_in_json : form == kColumn ? look_in_column : look_in_lines)(text, sign, means);
+  if (form == kPointer) look_for_error_objects(text, means);
 }
 
 }  // namespace skein

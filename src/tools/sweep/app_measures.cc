@@ -11,6 +11,7 @@
 #include "base/data_folder.hh"
 #include "base/errors.hh"
 #include "base/long_path.hh"
+#include "base/mapped_file.hh"
 #include "base/text.hh"
 #include "base/utf8.hh"
 #include "tools/sweep/app_failures.hh"
@@ -77,6 +78,11 @@ void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& fou
   const fs::path kind = lower;
   const bool is_packed = kind.extension() == ".gz";
   const Form form = form_of((is_packed ? kind.stem() : kind).extension(), means);
+  if (form != Form::kPointer) {
+    const MappedFile mapped(ShortPath(result / file).get());
+    if (trimmed(mapped.bytes().substr(0, 100)).starts_with('{'))
+      look_for_error_objects(mapped.bytes(), means);
+  }
   if (form == Form::kNone) return found.other_files.push_back(means.file);
   const size_t limit = means.asked.empty() ? kLargestMeasuredFile : kLargestNamedFile;
   const bool is_searched = !signs_of_failure(means, form).empty();
@@ -135,8 +141,8 @@ std::vector<FileMeans::Asked> asked_of(const fs::path& file, const NamedMeasures
   return asked;
 }
 
-// Within apps/, in order. What runs left in the scenario's folder is no application's, and nor is a mirror's
-// copy beside a folder.
+// Within apps/, in order, with each NAME.out. What runs left in the scenario's folder is no application's,
+// and nor is a mirror's copy beside a folder.
 std::set<fs::path> files_of_apps(const fs::path& result) {
   std::set<fs::path> files;
   if (!has_data_folder(result, "apps")) return files;
@@ -152,9 +158,21 @@ std::set<fs::path> files_of_apps(const fs::path& result) {
       continue;
     const fs::file_status status = fs::symlink_status(ShortPath(path).get());
     if (fs::is_directory(status)) std::ranges::move(paths_in(path), std::back_inserter(unvisited));
-    if (!is_at_top && fs::is_regular_file(status)) files.insert(path.lexically_relative(apps));
+    if (fs::is_regular_file(status) && (!is_at_top || path.extension() == ".out"))
+      files.insert(path.lexically_relative(apps));
   }
   return files;
+}
+
+// What an application printed gives no numbers, but may report a failure. `measures` calls it "-".
+void look_in_printed(const fs::path& result, const fs::path& file, const NamedMeasures& named,
+                     AppMeasurements& found) {
+  FileMeans means{.file = file.stem() / "-"};
+  means.asked = asked_of(means.file, named);
+  std::erase_if(means.asked, [](const FileMeans::Asked& asked) { return asked.entry->file != "-"; });
+  look_for_error_objects(MappedFile(result / "apps" / file).bytes(), means);
+  if (!means.failure.empty())
+    found.failures.push_back(file.string() + means.failure.substr(means.file.size()));
 }
 
 }  // namespace
@@ -172,6 +190,10 @@ AppMeasurements measure_apps(const fs::path& result, const NamedMeasures& named)
   std::set<const NamedMeasure*> met;
   std::set<std::string> notes;
   for (const fs::path& file : files_of_apps(result)) {
+    if (!file.has_parent_path()) {
+      look_in_printed(result, file, named, found);
+      continue;
+    }
     FileMeans means{.file = file, .asked = asked_of(file, named)};
     for (const FileMeans::Asked& asked : means.asked) {
       met.insert(asked.entry);

@@ -213,6 +213,36 @@ TEST_F(Measures, AnErrorAtTheTopOfJsonIsQuoted) {
                 testing::IsEmpty());
 }
 
+TEST_F(Measures, AnErrorObjectFailsTheRunWhereverItIsWritten) {
+  const std::string curl = R"({"errormsg":"Operation timed out","exitcode":28,"time_total":1.0})",
+                    events = R"({"event":"start","data":{}})"
+                             "\n"
+                             R"({"event":"error","data":"timed out"})",
+                    iperf = "{\n\t\"end\":\t{\n\t},\n\t\"error\":\t\"timed out\"\n}\n";
+  for (const std::string name : {"c.json", "c.txt", "c.log", "../a.out"}) {
+    for (const std::string& text : {curl, events, iperf, R"({"errormsg":null})" + curl}) {
+      const std::vector<std::string> failures = of_file(name, text).failures;
+      ASSERT_THAT(failures, ElementsAre(HasSubstr("timed out"))) << name << text;
+      EXPECT_THAT(of_file(name, text, failures[0].substr(failures[0].find("measures = "))).failures,
+                  testing::IsEmpty());
+    }
+    for (const char* text : {R"({"errormsg":null,"exitcode":0})", R"({"error_ms":3,"errors":2,"a":["error"]})",
+                             R"(["time","error"])", R"({"a":{"event":"error"}})"})
+      EXPECT_THAT(of_file(name, text).failures, testing::IsEmpty()) << name << text;
+  }
+}
+
+TEST_F(Measures, OnlyJsonInWhatAnApplicationPrintsCanFailIt) {
+  const std::string error = R"({"errormsg":"gone"})";
+  for (const std::string before : {"starting\n", "<p>half a page", "f() { g(", "\xff\"{["})
+    EXPECT_THAT(of_file("../a.out", before + error).failures,
+                ElementsAre(testing::StartsWith("a.out reports errormsg")))
+        << before;
+  const AppMeasurements found = of_file("../a.out", R"({"n": 1} f({error: e}); say("error"))");
+  EXPECT_THAT(found.failures, testing::IsEmpty());
+  EXPECT_THAT(found.measurements, testing::IsEmpty());
+}
+
 TEST_F(Measures, AnyOtherFailureCanBeNamed) {
   for (const auto& [name, good, bad, keys] : std::vector<std::array<std::string, 4>>{
            {"q.json", R"({"p": [{"rtt": 1, "fehler": null}]})", R"({"p": [{"fehler": "weg"}]})",
