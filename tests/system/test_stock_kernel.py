@@ -106,7 +106,7 @@ def test_an_ordinary_users_sweep_gives_each_run_its_own_scratch_files(tmp_path):
         echo seen $(cat study/runs/*/apps/app/seen), left $(cat notes /tmp/notes)
     """
     log = run_as_ordinary_user(script, tmp_path)
-    assert "seen old 1 old 1 old 2 old 2, left old old" in log, log
+    assert "seen old 1 1 old 2 2, left old old" in log, log
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")

@@ -1,7 +1,6 @@
 """What other programs keep in the temporary folders neither fails nor holds up a sweep's run."""
 
 import os
-import shlex
 import sys
 
 import pytest
@@ -66,12 +65,6 @@ for name in 'huge', 'busy/huge':
     Path(name).touch()
     os.truncate(name, 1 << 40)
 """,
-    "more_entries_than_a_namespace_has_mounts": """
-for number in range(101_000):
-    os.mkfifo(f'{number}')
-for name in 'log', 'own':
-    os.utime(name)
-""",
     "closed_and_leased_files": """
 os.mkdir('closed', 0)
 os.mknod('unreadable', 0o100000)
@@ -118,28 +111,5 @@ def sweep_beside(skein, request):
 
 @pytest.mark.parametrize("neighbour", NEIGHBOURS)
 def test_a_run_has_its_own_files_beside(sweep_beside, neighbour):
-    names = "log own/log new"
-    command = f"echo $SKEIN_SEED | tee -a {names} >/dev/null; cat {names} busy/mounted/input"
-    seen = sweep_beside(NEIGHBOURS[neighbour], command)
-    assert seen == [["old", seed, "old", seed, seed, "old"] for seed in "12"]
-
-
-@pytest.mark.parametrize("crowd", [0, 1000])
-def test_what_has_no_layer_can_be_read_and_reached_but_not_written(sweep_beside, crowd):
-    neighbour = f"""
-os.mkdir('busy/mounted/deeper')
-mount('none', 'busy/mounted/deeper', 'tmpfs')
-Path('file').touch()
-mount('busy/mounted/input', 'file', flags=4096)  # MS_BIND
-server = socket.socket(socket.AF_UNIX)
-server.bind('/var/tmp/own/socket')
-server.listen()
-for number in range({crowd}):
-    os.mknod(f'{{number}}')
-"""
-    connect = shlex.quote("import socket; socket.socket(socket.AF_UNIX).connect('own/socket')")
-    writes = (
-        "echo new | LC_ALL=C tee file busy/mounted/input busy/mounted/deeper/new 2>&1 | grep -c Read-only"
-    )
-    seen = sweep_beside(neighbour, f"{writes}; python3 -S -c {connect} && cat file busy/mounted/input")
-    assert seen == [["3", "old", "old"]] * 2
+    command = "ls; mkdir own; echo $SKEIN_SEED | tee -a log own/log >/dev/null; cat log own/log"
+    assert sweep_beside(NEIGHBOURS[neighbour], command) == [[seed, seed] for seed in "12"]

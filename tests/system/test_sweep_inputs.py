@@ -89,3 +89,18 @@ def test_skeins_own_logs_results_and_store_are_no_change(skein):
     done = skein.spawn(["sh", "-c", script], "sh").wait(FINISHED)
     assert "1 of 2 runs to do" in done.stdout and "0 of 2 runs to do" in done.stderr
     assert (work / "page.html").exists() and "changed" not in done.output
+
+
+@pytest.mark.parametrize("remedy", ["inputs", "no --ignore"])
+def test_runs_that_lacked_a_file_are_not_mixed_with_those_that_have_it(skein, remedy):
+    (skein.folder / "conf").write_text("given")
+    command = "cat conf || printf default"
+    skein(*sweep_of(skein, command), "--ignore", "conf", "--ignore", "*.toml", expect=FINISHED)
+    assert seen(skein) == ["default"]
+    more = "--seeds", "1-2", "--ignore", "*.toml"
+    if remedy == "inputs":
+        skein(*sweep_of(skein, command, inputs="conf"), *more, "--ignore", "conf", expect=FINISHED)
+    else:
+        assert '"conf", which' in skein(*sweep_of(skein, command), *more, expect=BAD_INPUT).stderr
+        skein(*sweep_of(skein, command), *more, "--redo", expect=FINISHED)
+    assert seen(skein) == ["given"] * 2

@@ -1,20 +1,22 @@
-"""Each run of a sweep has its own changes to the scenario's folder and the temporary folders."""
+"""Each run of a sweep has its own copy of the scenario's folder, and empty temporary folders."""
 
+import contextlib
 import os
 import socket
 import tempfile
 from pathlib import Path
 
 import pytest
-from support.program import FINISHED
+from support.program import BAD_INPUT, FINISHED
 from support.scenario import scenario, to_toml
 
 AS_ORDINARY_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
 
 
-def sweep(skein, command, *options, seeds="1-2", expect=FINISHED):
+def sweep(skein, command, *options, seeds="1-2", expect=FINISHED, **keys):
     """Returns each run's apps/, by seed."""
-    file = skein.write(scenario(duration="2 s", apps=[{"name": "app", "on": "london", "command": command}]))
+    app = {"name": "app", "on": "london", "command": command, **keys}
+    file = skein.write(scenario(duration="1 min", end_with="app", apps=[app]))
     skein("sweep", file, "--seeds", seeds, "--out", "study", *options, expect=expect)
     return sorted(skein.folder.glob("study/runs/*/apps"))
 
@@ -43,7 +45,7 @@ def test_a_run_sees_the_users_files_and_its_own_changes_only(any_user, jobs):
     assert seen == [["old", seed, "old", seed, seed, seed, seed] for seed in "12"]
     assert [path.read_text() for path in old] == ["old\n"] * 2
     assert not any(path.exists() for path in new)
-    assert not list(any_user.folder.glob("data/skein/**/layers"))
+    assert not list(any_user.folder.glob("data/skein/**/.skein-unfinished-*/root"))
 
 
 ANSWER_EVERY_VIEW = "while read -r view; do echo {}; done"
@@ -56,7 +58,7 @@ def test_a_controller_has_scratch_files_of_its_own(any_user):
     any_user("sweep", file, "--offline", "--seeds", "1-2", "--out", "study")
     kept = sorted(any_user.folder.glob("study/runs/*/apps/scratch@0/learnt"))
     assert [path.read_text() for path in (old, *kept)] == ["old\n", "old\n1\n", "old\n2\n"]
-    assert not list(any_user.folder.glob("data/skein/**/layers"))
+    assert not list(any_user.folder.glob("data/skein/**/.skein-unfinished-*/root"))
 
 
 def test_a_controller_shares_the_applications_scratch_files_to_its_end(any_user):
@@ -81,10 +83,8 @@ def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
 
 
 def test_what_a_run_leaves_in_the_temporary_folders_is_in_its_result(any_user):
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as others:  # For `nobody`, it is root's.
-        os.chmod(others, 0o1777)
-        names = [f"/tmp/skein-test-{os.getpid()}", f"{others}/result"]
-        runs = sweep(any_user, f"echo $SKEIN_SEED | tee {' '.join(names)}")
+    names = [f"/tmp/skein-test-{os.getpid()}", "/var/tmp/deep/result"]
+    runs = sweep(any_user, f"mkdir /var/tmp/deep; echo $SKEIN_SEED | tee {' '.join(names)}")
     for seed, apps in zip("12", runs, strict=True):
         assert [Path(f"{apps}/scratch@0+tmp{name}").read_text() for name in names] == [f"{seed}\n"] * 2
 
@@ -131,33 +131,79 @@ def test_a_run_replaces_a_large_file_of_another_user_and_keeps_no_copy_of_the_re
     assert [path.name for path in apps.glob("scratch*/*")] == ["capture"]
 
 
-def test_a_large_file_beside_a_mount_is_replaced_or_the_sweep_says_why_not(skein):
-    (skein.folder / "mounted").mkdir()
-    in_own_mounts(skein, "mount -t tmpfs none mounted")
-    skein.prefix += AS_ORDINARY_USER
-    capture = skein.folder / "capture"
-    large_file(capture, 5 << 20)
-    file = skein.write(
-        scenario(
-            duration="2 s", apps=[{"name": "app", "on": "london", "command": "echo >capture; wc -c <capture"}]
-        )
-    )
-    options = "--seeds", 1, "--ignore", "capture", "--out"
-    skein("sweep", file, *options, "study", expect=FINISHED)
-    assert [path.read_text() for path in skein.folder.glob("study/runs/*/apps/app.out")] == ["1\n"]
-    large_file(capture, 2 << 30)
-    refused = skein("sweep", file, *options, "second", expect=None)
-    assert refused.status not in FINISHED and f"its own copy of {capture}" in refused.output
+@pytest.mark.parametrize("excess", ["256 MiB", "20000 files"])
+def test_a_folder_too_large_to_copy_is_refused_until_its_data_is_an_input(skein, excess):
+    give(skein, "corpus/first", "given\n")
+    if "MiB" in excess:
+        large_file(skein.folder / "corpus/capture", 2 << 30)
+    else:
+        for number in range(20_000):
+            (skein.folder / f"corpus/{number}").touch()
+    file = skein.write(scenario(duration="2 s", apps=[{"on": "london", "command": "true"}]))
+    said = skein("sweep", file, "--out", "study", expect=BAD_INPUT).stderr
+    assert f'over {excess}, with the most in "corpus"' in said and "`inputs`" in said
+    [apps] = sweep(skein, "cat corpus/first", seeds="1", inputs="corpus")
+    assert (apps / "app.out").read_text() == "given\n" and not list(apps.glob("scratch*"))
 
 
-def test_the_users_files_and_sockets_in_the_temporary_folders_stay_in_reach(skein):
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, socket.socket(socket.AF_UNIX) as server:
-        Path(folder, "input").write_text("given\n")
-        server.bind(f"{folder}/socket")
-        server.listen()
-        connect = f"import socket; socket.socket(socket.AF_UNIX).connect('{folder}/socket')"
-        [apps] = sweep(skein, f'python3 -S -c "{connect}" && cat {folder}/input', seeds="1")
-    assert (apps / "app.out").read_text() == "given\n"
+def test_the_files_and_sockets_that_inputs_names_are_in_reach(any_user):
+    """One socket is bound under another name and then linked into place, as ssh does."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as name, contextlib.ExitStack() as stack:
+        folder = Path(name)
+        folder.chmod(0o755)
+        give(any_user, folder / "v2/input", "given\n")
+        give(any_user, folder / "unnamed", "hidden\n")
+        (folder / "current").symlink_to("v2")
+        (any_user.folder / "linked").symlink_to(folder / "current/input")
+        for path in folder / "plain", folder / "control.a1b2", any_user.folder / "s":
+            server = stack.enter_context(socket.socket(socket.AF_UNIX))
+            with contextlib.chdir(path.parent):
+                server.bind(path.name)
+            server.listen()
+            path.chmod(0o777)
+        (folder / "control").hardlink_to(folder / "control.a1b2")
+        (folder / "control.a1b2").unlink()
+        sockets = [f"{folder}/plain", f"{folder}/control", "s"]
+        connect = f"import socket; [socket.socket(socket.AF_UNIX).connect(each) for each in {sockets}]"
+        command = f'/usr/bin/python3 -S -c "{connect}" && cat linked && ls {folder}'
+        [apps] = sweep(any_user, command, seeds="1", inputs=[*sockets, "linked"])
+    assert (apps / "app.out").read_text().split() == ["given", "control", "current", "plain", "v2"]
+    assert not list(apps.glob("scratch*"))
+
+
+@pytest.mark.parametrize("user", [[], AS_ORDINARY_USER], ids=["root", "ordinary"])
+def test_no_run_can_change_an_input(skein, user):
+    files = [give(skein, name, "old\n") for name in ("file", "corpus/file", "corpus/mounted/hidden")]
+    in_own_mounts(skein, "mount -t tmpfs none corpus/mounted")
+    skein.prefix += user
+    command = "echo new | LC_ALL=C tee file corpus/file corpus/mounted/new own 2>&1 | grep -c Read-only"
+    [apps] = sweep(skein, command, seeds="1", inputs=["file", "corpus"])
+    assert (apps / "app.out").read_text() == "3\n" and (apps / "scratch@0/own").read_text() == "new\n"
+    assert [path.read_text() for path in files] == ["old\n"] * 3
+
+
+def test_an_input_that_holds_the_scenarios_folder_leaves_that_the_runs_own(skein):
+    script = give(skein, "bin/write", "echo new >log; cat log")
+    log = give(skein, "work/log", "old\n")
+    app = {"name": "app", "on": "london", "command": f"sh ../bin/{script.name}", "inputs": [".", ".."]}
+    file = give(skein, "work/s.toml", to_toml(scenario(duration="1 min", end_with="app", apps=[app])))
+    skein("sweep", file, "--out", "study", expect=FINISHED)
+    [apps] = skein.folder.glob("study/runs/*/apps")
+    assert (apps / "app.out").read_text() == "new\n" and log.read_text() == "old\n"
+
+
+def test_a_run_has_the_watched_files_and_the_scenario_and_no_others(skein):
+    for name in "notes", ".git/HEAD", "lib/used", "lib/plot.ipynb", "big/named", "big/other":
+        give(skein, name, "old\n")
+    skein("run", give(skein, "first.toml", to_toml(scenario(duration="1 s"))), "--offline", "--out", "result")
+    give(skein, "result/mine", "old\n")
+    ignored = "--ignore", "notes", "--ignore", "*.ipynb", "--ignore", "big"
+    runs = sweep(skein, "find . -path ./data -prune -o -type f -print", *ignored, inputs="big/named")
+    [file] = skein.folder.glob("*scenario.toml")
+    assert len(runs) == 2
+    for apps in runs:
+        seen = {os.path.normpath(line) for line in (apps / "app.out").read_text().split()}
+        assert seen == {file.name, "first.toml", "lib/used", "big/named", "result/mine"}
 
 
 @pytest.mark.parametrize("user", [[], AS_ORDINARY_USER], ids=["root", "ordinary"])
@@ -178,7 +224,7 @@ def test_mounts_in_the_scenarios_folder_are_in_sight_and_not_shared(skein, user)
         assert kept == {"new", *names.split()}
 
 
-def test_a_store_that_can_hold_no_layer_leaves_them_to_memory(skein):
+def test_the_store_may_be_in_an_overlay(skein):
     """As in a container, whose own files are an overlay."""
     overlay = "mount -t overlay -o lowerdir=parts/a,upperdir=parts/b,workdir=parts/c,userxattr none data"
     in_own_mounts(

@@ -1,14 +1,14 @@
 """A sweep's run finds its scratch files to be ordinary ones, and all that it changes there is kept."""
 
+import json
 import os
-import re
+import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 from support.program import FINISHED
 from support.scenario import scenario
-from support.waiting import wait_until
 from test_sweep_scratch import give, large_file, sweep
 
 MAP_THEN_WRITE = """
@@ -54,66 +54,61 @@ def test_untouched_files_that_their_owner_cannot_read_are_not_kept(any_user):
     assert kept(apps) == {}
 
 
-def named_as_stale(skein, command, *options):
-    """The old files that a sweep of one run warns of."""
-    app = {"name": "app", "on": "london", "start": "0.1 s", "command": command}
-    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
-    said = skein("sweep", file, "--out", "study", *options, expect=FINISHED).stderr
-    lists = re.findall(r"changed or removed the old (.*)\. If it also", said)
-    return {Path(name).name for names in lists for name in re.split(", | and ", names)}
-
-
-@pytest.mark.parametrize(
-    "afterwards", [":", "printf old >deep/state", "mv deep/state moved", "rm -r deep; mkdir deep"]
-)
-def test_a_run_that_may_have_read_old_bytes_is_not_counted_in_silence(any_user, temporary, afterwards):
-    give(any_user, temporary / "deep/state", "old")
+def test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping(any_user, temporary):
+    old = give(any_user, temporary / "deep/state", "machine's")
     script = give(any_user, "map.py", MAP_THEN_WRITE)
-    command = f"cd {temporary}; /usr/bin/python3 -S {script}; {afterwards}"
-    assert named_as_stale(any_user, command) == {"state"}
+    command = f"mkdir -p {old.parent}; cd {temporary}; printf old >>deep/state; /usr/bin/python3 -S {script}"
+    [apps] = sweep(any_user, command, seeds="1")
+    assert (apps / "app.out").read_text() == "new\n" and old.read_text() == "machine's"
 
 
-def test_ignored_files_and_links_between_the_folders_are_warned_of_too(any_user):
+def test_a_change_shows_through_a_hard_link(any_user):
+    own = give(any_user, "deep/first", "old\n")
+    os.link(own, any_user.folder / "second")
+    [apps] = sweep(any_user, "echo new >deep/first; cat second", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n" and own.read_text() == "old\n"
+    assert kept(apps) == {"deep/first": "new\n", "second": "new\n"}
+
+
+def test_a_temporary_folder_has_no_old_name_of_a_changed_file(any_user):
     with tempfile.TemporaryDirectory(dir=any_user.folder.parent) as folder:
         os.chmod(folder, 0o777)
         any_user.environment["TMPDIR"] = folder
-        Path(folder, "second").hardlink_to(give(any_user, "linked", "old"))
-        give(any_user, "ignored", "old").chmod(0o444)
-        give(any_user, Path(folder, os.fsdecode(b"\xff\n")), "old")
-        command = f"chmod 644 ignored; echo new | tee linked ignored {folder}/??"
-        named = named_as_stale(any_user, command, "--ignore", "ignored")
-    assert len(named) == 3 and {"linked", "ignored"} < named
+        Path(folder, "second").hardlink_to(give(any_user, "first", "old\n"))
+        [apps] = sweep(any_user, "echo new >first; ls -A $TMPDIR; mktemp", seeds="1")
+        assert Path((apps / "app.out").read_text()).parent == Path(folder)
+        assert os.listdir(folder) == ["second"]
 
 
-def test_changes_that_leave_no_old_bytes_behind_get_no_warning(any_user, temporary):
-    for name in "watched", "__pycache__/old.pyc", temporary / "read", temporary / "opened":
-        give(any_user, name, "old")
-    os.link(give(any_user, temporary / "first", "old"), temporary / "second")
-    give(any_user, temporary / "empty", "")
-    command = (
-        f"echo new | tee watched new; mv new __pycache__/old.pyc; cd {temporary};"
-        "cat read; : >>opened; echo new | tee first empty fresh"
-    )
-    assert named_as_stale(any_user, command) == set()
+def test_a_copy_has_its_originals_mode_date_and_kind(any_user):
+    os.utime(give(any_user, "deep/program", "#!/bin/sh\n"), ns=(0, 10**18 + 1))
+    (any_user.folder / "deep/program").chmod(0o750)
+    (any_user.folder / "deep/link").symlink_to("nowhere")
+    os.mkfifo(any_user.folder / "deep/pipe")
+    (any_user.folder / "deep").chmod(0o555)
+    command = "stat -c '%n %A %.9Y' deep deep/*"
+    expected = subprocess.check_output(command, shell=True, cwd=any_user.folder, text=True)
+    [apps] = sweep(any_user, command, seeds="1")
+    assert (apps / "app.out").read_text() == expected and not list(apps.glob("scratch*"))
 
 
-def test_a_change_shows_through_a_hard_link(any_user, temporary):
-    own = give(any_user, "deep/first", "old\n")
-    os.link(own, any_user.folder / "second")
-    other = temporary / "first"
-    other.write_text("old\n")
-    os.chown(other, own.stat().st_uid, own.stat().st_gid)
-    os.link(other, temporary / "second")
-    [apps] = sweep(any_user, f"echo new | tee deep/first >{other}; cat second {temporary}/second", seeds="1")
-    assert (apps / "app.out").read_text() == "new\nnew\n"
-    assert own.read_text() == other.read_text() == "old\n"
-    assert list(kept(apps).values()) == ["new\n"] * 4
+def test_keeping_a_runs_files_follows_none_of_its_links(any_user):
+    give(any_user, "a/one", "old")
+    [apps] = sweep(any_user, "mv a z; ln -s z a", seeds="1")
+    assert kept(apps)["z/one"] == "old"
+
+
+def test_a_socket_or_pipe_that_a_run_leaves_is_no_loss(skein):
+    bind = "import socket; socket.socket(socket.AF_UNIX).bind('/tmp/socket')"
+    sweep(skein, f'mkfifo pipe && /usr/bin/python3 -S -c "{bind}"', seeds="1")
+    [summary] = skein.folder.glob("study/runs/*/summary.json")
+    assert json.loads(summary.read_text())["verdict"] != "degraded"
 
 
 def test_a_folder_with_the_store_in_it_can_be_walked(any_user):
     [apps] = sweep(any_user, "touch mine $SKEIN_OUT/out; find data/skein/store/unsaved", seeds="1")
     found = {Path(line).name for line in (apps / "app.out").read_text().splitlines()}
-    assert (apps / "app.err").read_text() == "" and "out" in found and "layers" not in found
+    assert (apps / "app.err").read_text() == "" and "out" in found and "root" not in found
 
 
 def test_a_file_that_keeps_its_size_and_date_is_kept(any_user):
@@ -124,11 +119,10 @@ def test_a_file_that_keeps_its_size_and_date_is_kept(any_user):
 
 
 def test_a_renamed_folder_is_kept_as_the_run_saw_it(any_user):
-    """Ignored files are not copied beforehand."""
     for name in "a/one", "a/gone", "a/b/two", "a/c/three", "a/d/four", "a/e/five", "back/six":
         give(any_user, name, name).chmod(0o444)
     command = "mv a z; rm -rf z/gone z/d; mkdir z/d; mv z/b z/y; mv z/c x; mv back away; mv away back"
-    [apps] = sweep(any_user, command, "--ignore", "a", "--ignore", "back", seeds="1")
+    [apps] = sweep(any_user, command, seeds="1")
     assert kept(apps) == {
         "z/one": "a/one",
         "z/y/two": "a/b/two",
@@ -137,33 +131,13 @@ def test_a_renamed_folder_is_kept_as_the_run_saw_it(any_user):
     }
 
 
-@pytest.mark.parametrize("size", [4, 40 << 20])
-def test_a_run_may_change_another_users_file_in_a_temporary_folder(any_user, temporary, size):
-    old = temporary / "old"
-    large_file(old, size)
-    [apps] = sweep(any_user, f"echo new >{old}; cat {old}", seeds="1")
+def test_a_run_may_use_the_name_of_another_users_huge_temporary_file(any_user):
+    with tempfile.NamedTemporaryFile(dir="/var/tmp") as old:
+        large_file(Path(old.name), 2 << 30)
+        [apps] = sweep(any_user, f"echo new >{old.name}; cat {old.name}", seeds="1")
+        assert os.path.getsize(old.name) == 2 << 30
     assert (apps / "app.err").read_text() == "" and (apps / "app.out").read_text() == "new\n"
-    assert old.stat().st_size == size
-
-
-def test_what_others_change_in_a_temporary_folder_is_not_kept(any_user, temporary):
-    others = temporary / "others"
-    large_file(others, 4)
-    app = {
-        "name": "app",
-        "on": "london",
-        "command": "cd $SKEIN_OUT; touch here; while [ -e here ]; do sleep 0.05; done",
-    }
-    file = any_user.write(scenario(duration="10 min", end_with="app", apps=[app]))
-    running = any_user.start("sweep", file, "--out", "study")
-    [here] = wait_until(
-        lambda: list(any_user.folder.glob("data/skein/store/unsaved/*/apps/app/here")), "the run"
-    )
-    others.unlink()
-    here.unlink()
-    running.wait(FINISHED)
-    [apps] = any_user.folder.glob("study/runs/*/apps")
-    assert kept(apps) == {}
+    assert kept(apps) == {f"scratch@0+tmp{old.name}": "new\n"}
 
 
 def test_shared_memory_is_kept_if_it_is_the_temporary_folder(any_user):
@@ -175,30 +149,3 @@ def test_shared_memory_is_kept_if_it_is_the_temporary_folder(any_user):
     any_user("sweep", file, "--out", "study", expect=FINISHED)
     [apps] = any_user.folder.glob("study/runs/*/apps")
     assert kept(apps) == {f"scratch@0+tmp/dev/shm/{name}/log": f"{name}\n" for name in names}
-
-
-def test_a_run_sees_what_another_program_appends_to_an_ignored_file(skein):
-    feed = give(skein, "feed", "old\n")
-    command = "touch $SKEIN_OUT/here; while [ -e $SKEIN_OUT/here ]; do sleep 0.05; done; cat feed"
-    app = {"name": "app", "on": "london", "command": command}
-    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
-    running = skein.start("sweep", file, "--ignore", "feed", "--out", "study")
-    [here] = wait_until(
-        lambda: list(skein.folder.glob("data/skein/store/unsaved/*/apps/app/here")), "the run"
-    )
-    with feed.open("a") as end:
-        end.write("new\n")
-    here.unlink()
-    running.wait()
-    [printed] = skein.folder.glob("study/runs/*/apps/app.out")
-    assert printed.read_text() == "old\nnew\n"
-
-
-def test_a_change_to_an_input_shows_through_a_mapping_whatever_is_ignored(skein):
-    give(skein, "deep/state", "old")
-    give(skein, "map.py", MAP_THEN_WRITE)
-    app = {"name": "app", "on": "london", "command": "/usr/bin/python3 -S map.py", "inputs": ["deep"]}
-    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
-    skein("sweep", file, "--ignore", "*", "--out", "study", expect=FINISHED)
-    [printed] = skein.folder.glob("study/runs/*/apps/app.out")
-    assert printed.read_text() == "new\n"

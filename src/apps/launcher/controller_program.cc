@@ -55,7 +55,7 @@ ControllerProgram::ControllerProgram(ControllerSetup setup, std::stop_token stop
   const std::string log = setup_.apps_folder / (setup_.name + ".err");
   const FileDescriptor errors{::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
                               "create " + log};
-  const Scratch* scratch = setup_.of_applications.scratch;
+  const Scratch* scratch = setup_.of_applications;
   if (setup_.own_scratch && scratch == nullptr)
     scratch = &scratch_.emplace(setup_.working_folder, setup_.apps_folder,
                                 temporary_folder_in(setup_.environment), *setup_.own_scratch);
@@ -78,8 +78,7 @@ ControllerProgram::ControllerProgram(ControllerSetup setup, std::stop_token stop
                              .environment = environment_of(setup_)});
   lifeline.given = {};
   try {
-    if (scratch != nullptr)
-      layers_ = admit_outsider(lifeline_, scratch->spec(), setup_.of_applications.layers);
+    if (scratch != nullptr) admit_outsider(lifeline_, scratch->spec());
   } catch (...) {
     kill();
     throw;
@@ -193,7 +192,7 @@ AppExit ControllerProgram::end() {
         "wrote more answers than it had views, so some may have held too late; write one line for each view, "
         "and anything else to standard error";
   }
-  if (const std::error_code refusal = scratch_ ? scratch_->keep(layers_, setup_.host) : std::error_code{})
+  if (const std::error_code refusal = scratch_ ? scratch_->keep(setup_.host) : std::error_code{})
     cause = "left scratch files that could not be kept: " + refusal.message();
   return {.name = setup_.name,
           .status = status,

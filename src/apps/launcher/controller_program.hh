@@ -17,8 +17,8 @@ struct ControllerSetup {
   std::string working_folder;
   std::vector<std::string> environment;
   HostId host{};
-  std::optional<Unwatched> own_scratch;  // As in RunPlan.
-  LentScratch of_applications{};
+  std::optional<FolderRules> own_scratch;  // As in RunPlan.
+  const Scratch* of_applications = nullptr;
 };
 
 // The user's program, which reads a view from each line of its input, and writes a line in answer.
@@ -42,8 +42,7 @@ class ControllerProgram final : public Controller {
 
   const ControllerSetup setup_;
   const std::stop_token stop_;
-  std::optional<Scratch> scratch_;  // If it needs one, and the applications have none to lend.
-  FileDescriptor layers_;
+  std::optional<Scratch> scratch_;  // If it needs one, and the applications have none.
   FileDescriptor input_, output_;
   FileDescriptor lifeline_;  // Its processes are killed when this closes, even if the host has crashed.
   pid_t process_ = 0;

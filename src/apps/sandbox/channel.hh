@@ -18,8 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
                                    has_siblings, expects_multipath, endpoint, devices, has_nat)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Unwatched, patterns, inputs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers, is_lent, unwatched)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchMount, from, at, is_read_only)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,

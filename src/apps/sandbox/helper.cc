@@ -12,12 +12,12 @@
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/interface_news.hh"
-#include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/outsider.hh"
 #include "apps/sandbox/process_limit.hh"
 #include "apps/sandbox/removal.hh"
 #include "apps/sandbox/sandbox.hh"
+#include "apps/sandbox/scratch.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/supervisor.hh"
 
@@ -46,21 +46,19 @@ void report(Channel& channel, const std::exception& error) {
   channel.send({{"error", fmt::format("cannot set up endpoints: {}{}", error.what(), remedy)}});
 }
 
-// Each station covers /dev/shm with its own, so as a temporary folder it needs more than an overlay.
-FileDescriptor make_layers(const ScratchSpec& spec) {
-  FileDescriptor layers = cover_with_layers(spec);
+// Each station covers /dev/shm with its own. If that is the run's temporary folder, theirs are kept in it.
+void take_scratch(const ScratchSpec& spec) {
+  mount_scratch(spec);
   std::error_code absent;
   const std::string memory = std::filesystem::canonical(kSharedMemory, absent);
-  if (std::ranges::count(spec.temporary(), memory) > 0) put_own_memory_in(add_bare_layer(layers, memory));
-  return layers;
+  if (std::ranges::count(spec, memory, &ScratchMount::at) > 0) put_own_memory_in(memory);
 }
 
 std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
   const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
   name_and_pin_thread("skein-sandbox", spec.cores);
   hand_over(mount_common_files(spec.hosts_file));
-  if (!spec.scratch.folders.empty()) hand_over(make_layers(spec.scratch));
-  if (spec.scratch.is_lent) std::ranges::for_each(lend_layers(spec.scratch), hand_over);
+  take_scratch(spec.scratch);
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
   to_helper.send({}, {make_socket_pair().kept.get()});
   std::vector<Station> stations = make_stations(spec.stations, [&](const Station& made,

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/openat2.h>
 #include <mntent.h>
 #include <sys/mount.h>
 #include <sys/statvfs.h>
@@ -29,10 +28,6 @@ unsigned long access_time_flags(const fs::path& folder) {
   return flags | ((status.f_flag & ST_RELATIME) != 0 ? MS_RELATIME : MS_STRICTATIME);
 }
 
-FileDescriptor handle_if_any(long result) {
-  return result < 0 ? FileDescriptor{} : FileDescriptor{static_cast<int>(result), "hold a place"};
-}
-
 }  // namespace
 
 void mount_new(const char* type, const fs::path& folder, unsigned long flags, const char* options) {
@@ -42,6 +37,13 @@ void mount_new(const char* type, const fs::path& folder, unsigned long flags, co
 
 void bind_tree(const fs::path& from, const fs::path& to) {
   check_call(mount(from.c_str(), to.c_str(), nullptr, MS_BIND | MS_REC, nullptr), "mount " + to.string());
+}
+
+void bind_read_only(const fs::path& from, const fs::path& to) {
+  bind_tree(from, to);
+  const mount_attr change{.attr_set = MOUNT_ATTR_RDONLY};
+  check_call(syscall(SYS_mount_setattr, AT_FDCWD, to.c_str(), AT_RECURSIVE, &change, sizeof change),
+             fmt::format("make {} read-only, as Linux 5.12 and later can", to.string()));
 }
 
 std::vector<fs::path> mount_places() {
@@ -59,38 +61,6 @@ FileDescriptor hold_place(const fs::path& place) {
 }
 
 fs::path path_of_held(const FileDescriptor& place) { return fmt::format("/proc/self/fd/{}", place.get()); }
-
-FileDescriptor hold_on_same_mount(const FileDescriptor& folder, const fs::path& name) {
-  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
-                     .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
-  return handle_if_any(syscall(SYS_openat2, folder.get(), name.c_str(), &how, sizeof how));
-}
-
-FileDescriptor view_of_mounts(const fs::path& from) {
-  // A handle's own name is a link to it. Any other link could lead into a mount.
-  const bool is_handle = from.parent_path() == "/proc/self/fd";
-  return handle_if_any(syscall(SYS_open_tree, AT_FDCWD, from.c_str(),
-                               OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE | AT_NO_AUTOMOUNT |
-                                   (is_handle ? 0 : AT_SYMLINK_NOFOLLOW)));
-}
-
-FileDescriptor read_only_view(const fs::path& from) {
-  FileDescriptor view = view_of_mounts(from);
-  const mount_attr change{.attr_set = MOUNT_ATTR_RDONLY, .propagation = MS_PRIVATE};
-  if (!view ||
-      syscall(SYS_mount_setattr, view.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &change, sizeof change) < 0)
-    return {};
-  return view;
-}
-
-bool attach_view(const FileDescriptor& view, const fs::path& to) {
-  return syscall(SYS_move_mount, view.get(), "", AT_FDCWD, to.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
-}
-
-bool show_read_only(const fs::path& from, const fs::path& to) {
-  const FileDescriptor view = read_only_view(from);
-  return view && attach_view(view, to);
-}
 
 bool is_at_or_below(const fs::path& path, const fs::path& folder) {
   return std::mismatch(folder.begin(), folder.end(), path.begin(), path.end()).first == folder.end();

@@ -223,7 +223,7 @@ void mount_station_files(const Station& station, const fs::path& start) {
 }
 
 void show_folder(const fs::path& folder, const fs::path& place) {
-  fs::create_directories(place.parent_path());  // A layer may not show it.
+  fs::create_directories(place.parent_path());  // A sweep's run has a /tmp of its own.
   mount_empty_folder(place.parent_path());
   fs::create_directory(place);
   bind_tree(folder, place);

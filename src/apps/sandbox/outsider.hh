@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <string_view>
 
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
@@ -12,13 +12,8 @@ namespace skein {
 
 inline constexpr std::string_view kOutsiderArgument = "--internal-outsider";
 
-// For a sandbox's init, once it has its layers: what lets one outsider share them.
-std::vector<FileDescriptor> lend_layers(const ScratchSpec& spec);
-
-// Lets the outsider at the socket's other end go on. Unless layers are `lent` it makes its own, and this
-// returns them, for Scratch::keep(). Throws std::runtime_error if the kernel refuses.
-FileDescriptor admit_outsider(const FileDescriptor& socket, const ScratchSpec& spec,
-                              std::span<const FileDescriptor> lent);
+// Lets the outsider at the socket's other end go on. Throws std::runtime_error if the kernel refuses.
+void admit_outsider(const FileDescriptor& socket, const ScratchSpec& spec);
 
 void become_outsider_if_asked(int argc, char** argv);
 

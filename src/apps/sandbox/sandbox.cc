@@ -98,9 +98,6 @@ Sandbox::~Sandbox() { end_helper(); }
 
 void Sandbox::receive_sockets(const SandboxSpec& spec) {
   stations_folder_ = receive_file(*channel_);
-  if (!spec.scratch.folders.empty()) layers_ = receive_file(*channel_);
-  while (spec.scratch.is_lent && lent_layers_.size() <= spec.scratch.folders.size())
-    lent_layers_.push_back(receive_file(*channel_));
   for (const StationSpec& asked : spec.stations) {
     Channel::Message station = receive_step(*channel_);
     size_t taken = 0;

@@ -73,10 +73,6 @@ class Sandbox {
   }
 
   // Any thread may call the rest.
-  // For Scratch::keep().
-  const FileDescriptor& layers() const { return layers_; }
-  // For admit_outsider().
-  std::span<const FileDescriptor> lent_layers() const { return lent_layers_; }
   // The station of the same endpoint's first link.
   uint32_t first_link_of(uint32_t station) const { return probes_[station].first_link; }
   // Whether it has devices, or has had a cable.
@@ -168,7 +164,7 @@ class Sandbox {
   std::shared_ptr<ProcessEnds> ends_;
   pid_t helper_ = 0;
   bool is_steered_ = false, has_notifier_ = false;
-  std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_, lent_layers_;
+  std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;
   std::vector<Router> routers_;  // By station.
@@ -181,7 +177,7 @@ class Sandbox {
   std::vector<std::atomic<uint32_t>> cables_laid_;  // By station.
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;
-  FileDescriptor stations_folder_, layers_, hub_counters_;
+  FileDescriptor stations_folder_, hub_counters_;
   std::atomic<uint64_t> launches_{0};
 };
 

@@ -1,23 +1,18 @@
 #include "apps/sandbox/scratch.hh"
 
-#include <sstream>
+#include <fmt/format.h>
 
-#include "apps/sandbox/capabilities.hh"
-#include "apps/sandbox/layer_changes.hh"
+#include <algorithm>
+#include <map>
+
+#include "apps/sandbox/folder_survey.hh"
 #include "apps/sandbox/mount_calls.hh"
-#include "apps/sandbox/scratch_survey.hh"
-#include "base/data_folder.hh"
 #include "base/errors.hh"
-#include "base/files.hh"
-#include "base/long_path.hh"
-#include "base/text.hh"
 
 namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr const char *kKeptPrefix = "scratch@", *kUncopiedSuffix = "+uncopied";
 
 fs::path made_folder(const fs::path& folder) {
   fs::create_directories(folder);
@@ -35,59 +30,72 @@ std::string temporary_folder_in(const std::vector<std::string>& environment) {
 }
 
 Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary,
-                 const Unwatched& unwatched, bool is_lent)
-    : room_(made_folder(out_folder).parent_path()) {
+                 const FolderRules& rules)
+    : out_folder_(made_folder(out_folder)), room_(out_folder_.parent_path()), tree_(room_.path() / "root") {
   std::error_code absent;
   working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)
                                                              : made_folder(room_.path() / "empty");
-  if (working_folder_ == working_folder_.root_path())
+  if (!working_folder_.has_relative_path())
     throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
-  spec_ = {.folders = {working_folder_},
-           .layers = made_folder(room_.path() / "layers"),
-           .is_lent = is_lent,
-           .unwatched = unwatched};
-  for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
-    if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))
-      spec_.folders.push_back(fs::canonical(folder));
-  }
-  spec_.shared = sockets_in(spec_);
-  spec_.shared.push_back(fs::canonical(out_folder));
-  if (!can_administer_namespaces()) spec_.foreign = foreign_in(spec_);
+  std::vector<fs::path> names{working_folder_, working_folder, "/tmp", "/var/tmp", temporary};
+  std::erase_if(names, [&](const fs::path& name) {
+    return !name.is_absolute() || !fs::is_directory(name, absent) || fs::equivalent(name, "/", absent);
+  });
+  for (const fs::path& name : names) own_folders_.push_back(fs::canonical(name));
+  for (const fs::path& name : names) tree_.copy(open_way_to(name));
+  for (const fs::path& folder : own_folders_) spec_.push_back({tree_.place_of(folder), folder});
+
+  FolderRules here = rules;
+  here.outputs.push_back(out_folder_.parent_path().parent_path().parent_path());  // The host's store.
+  for (const fs::path& entry : entries_to_copy(working_folder_, here)) tree_.copy(entry);
+  for (const std::string& input : rules.inputs) show_in_place(working_folder_ / input, true);
+  show_in_place(fs::absolute(out_folder), false);
+  tree_.finish();
 }
 
-// Only the layers' own path lets a file be renamed, and it is empty if they are in memory.
-std::error_code Scratch::keep(const FileDescriptor& layers, HostId host) const try {
-  const fs::path place = fs::path{spec_.output()} / (kKeptPrefix + std::to_string(index_of(host)));
-  std::error_code first_error;
-  std::string uncopied;
-  for (const Layer& layer :
-       layers_in(fs::is_empty(spec_.layers) ? path_of_held(layers) : fs::path{spec_.layers})) {
-    const fs::path to = is_at_or_below(layer.place, working_folder_)
-                            ? place / layer.place.lexically_relative(working_folder_)
-                            : fs::path{place}.concat("+tmp") / layer.place.relative_path();
-    for (const std::string& file : changed_without_copies(layer, folder_of_runs(spec_)))
-      uncopied += without_controls(file) + '\n';
-    const std::error_code error = move_changes(layer, to.lexically_normal(), folder_of_runs(spec_));
-    if (!first_error) first_error = error;
-  }
-  if (!uncopied.empty()) write_file(fs::path{place}.concat(kUncopiedSuffix), uncopied);
-  return first_error;
-} catch (const std::system_error& error) {
-  return error.code();
+bool Scratch::covers(const fs::path& path) const {
+  return std::ranges::any_of(own_folders_, [&](const fs::path& own) { return is_at_or_below(path, own); });
 }
 
-std::vector<std::string> uncopied_files_in(const fs::path& result) {
-  constexpr size_t kLongestList = size_t{1} << 30;
-  if (!has_data_folder(result, "apps")) return {};
-  std::set<std::string> files;
-  for (const fs::path& entry : paths_in(result / "apps")) {
-    const std::string name = entry.filename();
-    if (!name.starts_with(kKeptPrefix) || !name.ends_with(kUncopiedSuffix) || !fs::is_regular_file(entry))
-      continue;
-    std::istringstream list{read_data_file(result, "apps" / entry.filename(), kLongestList)};
-    for (std::string file; std::getline(list, file);) files.insert(file);
+// Copies the links and folders on the way that the run would otherwise lack. Returns the canonical path.
+fs::path Scratch::open_way_to(const fs::path& path) {
+  fs::path real;
+  for (const fs::path& step : path) {
+    const fs::path next = step == ".."                  ? real.parent_path()
+                          : step == "." || step.empty() ? real
+                                                        : real / step;
+    const bool is_link = fs::is_symlink(next);
+    if (covers(next) && (is_link || fs::is_directory(next))) tree_.copy(next);
+    real = is_link ? open_way_to(real / fs::read_symlink(next)) : next;
   }
-  return {files.begin(), files.end()};
+  return real;
+}
+
+// A folder that is the run's own stays so, and one that holds such a folder is in sight but for that.
+void Scratch::show_in_place(const fs::path& path, bool is_read_only) {
+  if (std::error_code absent; !fs::exists(path, absent)) return;
+  const fs::path real = open_way_to(path);
+  if (real == working_folder_ || !covers(real)) return;
+  if (std::ranges::count(own_folders_, real) > 0) {
+    throw InputError(fmt::format(
+        "inputs: each run of a sweep has an empty {} of its own; name the files and folders in it instead",
+        real.string()));
+  }
+  tree_.add_empty(real, fs::is_directory(real));
+  spec_.push_back({real, real, is_read_only});
+}
+
+std::error_code Scratch::keep(HostId host) const {
+  const fs::path place = out_folder_ / fmt::format("scratch@{}", index_of(host));
+  return tree_.move_changes(working_folder_, place, fs::path{place}.concat("+tmp"));
+}
+
+void mount_scratch(const ScratchSpec& spec) {
+  // All are held first, since one mount may cover the next one's source. A folder comes before its entries.
+  std::map<fs::path, std::pair<FileDescriptor, bool>> held;
+  for (const ScratchMount& each : spec) held.try_emplace(each.at, hold_place(each.from), each.is_read_only);
+  for (const auto& [at, from] : held)
+    (from.second ? bind_read_only : bind_tree)(path_of_held(from.first), at);
 }
 
 }  // namespace skein

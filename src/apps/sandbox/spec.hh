@@ -3,12 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "apps/sandbox/unwatched.hh"
 #include "base/cores.hh"
 
 // What a host asks of its sandbox. The host and the sandbox's init both use these types.
@@ -42,24 +40,12 @@ struct StationSpec {
   std::vector<StationAlias> aliases;
 };
 
-// Where the sandbox keeps its changes from the rest of the machine. All paths are canonical.
-struct ScratchSpec {
-  // The scenario's, then the temporary ones. If there are none, it has no such place.
-  std::vector<std::string> folders;
-  // What stays the machine's: sockets, which no connection reaches through a layer, then the output folder.
-  std::vector<std::string> shared;
-  // Files and folders in those whose owner or group a user namespace does not know. An overlay would refuse
-  // to copy them, and so any change to or below them. They are sorted.
-  std::vector<std::string> foreign;
-  std::string layers;    // An empty folder, to hold the changes.
-  bool is_lent = false;  // The sandbox shares them with an outsider.
-  Unwatched unwatched;
-
-  const std::string& working() const { return folders.front(); }
-  std::span<const std::string> temporary() const { return std::span{folders}.subspan(1); }
-  std::span<const std::string> sockets() const { return std::span{shared}.first(shared.size() - 1); }
-  const std::string& output() const { return shared.back(); }
+// A file or folder that a sweep's run sees at a canonical path.
+struct ScratchMount {
+  std::string from, at;
+  bool is_read_only = false;
 };
+using ScratchSpec = std::vector<ScratchMount>;
 
 struct SandboxSpec {
   std::vector<StationSpec> stations;

@@ -11,7 +11,7 @@ inline auto fields(Reserve& m) { return std::tie(m.run); }
 inline auto fields(HostReserved& m) { return std::tie(m.least_order, m.cores, m.memory_bytes, m.machine); }
 inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop, m.packets); }
 inline auto fields(HostForm& m) { return std::tie(m.speed, m.is_slow, m.rests, m.network_cores); }
-inline auto fields(Unwatched& m) { return std::tie(m.patterns, m.inputs); }
+inline auto fields(FolderRules& m) { return std::tie(m.inputs, m.ignored, m.outputs); }
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,
                   m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.sync, m.replay,

@@ -66,7 +66,7 @@ class Shard {
   std::vector<std::string> cut_cables() const {
     return edge_ ? edge_->cut_cables() : std::vector<std::string>{};
   }
-  LentScratch lend_scratch() const { return edge_ ? edge_->lend_scratch() : LentScratch{}; }
+  const Scratch* lend_scratch() const { return edge_ ? edge_->lend_scratch() : nullptr; }
   std::error_code keep_scratch() const { return edge_ ? edge_->keep_scratch() : std::error_code{}; }
   bool has_packets_to_replay() const { return replay_edge_ && !replay_edge_->is_spent(); }
   // Ends synthetic traffic early, and a replay's packets at once.

@@ -102,7 +102,7 @@ struct Edge::Parts {
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
-                      *setup.own_scratch, !setup.network.scenario().control.command.empty());
+                      *setup.own_scratch);
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
@@ -190,13 +190,11 @@ std::vector<std::string> Edge::cut_cables() const {
   return names;
 }
 
-LentScratch Edge::lend_scratch() const {
-  return parts_->scratch ? LentScratch{&*parts_->scratch, parts_->sandbox->lent_layers()} : LentScratch{};
-}
+const Scratch* Edge::lend_scratch() const { return parts_->scratch ? &*parts_->scratch : nullptr; }
 
 std::error_code Edge::keep_scratch() const {
   if (!parts_->scratch) return {};
-  return parts_->scratch->keep(parts_->sandbox->layers(), parts_->setup.host);
+  return parts_->scratch->keep(parts_->setup.host);
 }
 
 void Edge::lose(HostId peer) {

@@ -37,9 +37,9 @@ struct EdgeSetup {
   Cores app_cores;      // For applications. Empty leaves them unpinned.
   // Becomes the result's apps/: NAME.out, NAME.err, and NAME/ as SKEIN_OUT.
   std::filesystem::path apps_folder;
-  std::filesystem::path working_folder;  // Where applications start, if it exists on this host.
-  std::optional<Unwatched> own_scratch;  // As in RunPlan.
-  std::vector<std::string> environment;  // KEY=VALUE for applications, besides SKEIN_*.
+  std::filesystem::path working_folder;    // Where applications start, if it exists on this host.
+  std::optional<FolderRules> own_scratch;  // As in RunPlan.
+  std::vector<std::string> environment;    // KEY=VALUE for applications, besides SKEIN_*.
   // For the thread that serves SKEIN_API. Empty leaves it where the caller of start() may run.
   Cores api_cores;
   RequestChange request_change;
@@ -71,8 +71,8 @@ class Edge final : public EdgePort {
   std::vector<AppOutcome> stop_apps(Nanos grace);
   // After that: the names of the endpoints whose cable ended before it had passed on all that waited in it.
   std::vector<std::string> cut_cables() const;
-  // The applications' scratch files, for the controller.
-  LentScratch lend_scratch() const;
+  // The applications' scratch files, for the controller. Null if they have none.
+  const Scratch* lend_scratch() const;
   // As Scratch::keep(), once they and the controller have gone.
   std::error_code keep_scratch() const;
   // Takes in what the endpoints have already sent, and nothing after that.

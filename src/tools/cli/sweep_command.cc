@@ -34,7 +34,7 @@ class SweepCommand final : public Command {
         ->type_name("N")
         ->transform(whole_number(1, 1000));
     app.add_option("--ignore", options_.ignored,
-                   "Do not watch this in the scenario's folder; a pattern, and repeatable")
+                   "Neither watch nor copy this in the scenario's folder; a pattern, and repeatable")
         ->type_name("NAME")
         ->allow_extra_args(false);
     add_strict_option(app, options_.strict);
@@ -56,7 +56,6 @@ class SweepCommand final : public Command {
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
                          arms_);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
-    request_.options.own_scratch = unwatched_in(plan, options_.ignored);
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);

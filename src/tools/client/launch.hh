@@ -25,7 +25,7 @@ struct RunOptions {
   Cores cores;
   unsigned workers = 0;
   std::filesystem::path working_folder;
-  std::optional<Unwatched> own_scratch;  // As in RunPlan.
+  std::optional<FolderRules> own_scratch;  // As in RunPlan.
   OnStall on_stall = OnStall::kWait;
   std::chrono::steady_clock::time_point asked = std::chrono::steady_clock::now();
   std::function<void(const ChosenHosts&)> on_chosen;  // It may not wait.

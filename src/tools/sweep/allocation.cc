@@ -158,8 +158,9 @@ std::vector<Allocation> allocations_on(const Cluster& cluster, const SweepPlan& 
 
 }  // namespace
 
-void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const {
+void Allocation::run(const std::string& id, const ScenarioBundle& bundle, const FolderRules& rules) const {
   RunOptions fresh = options;
+  fresh.own_scratch = rules;
   fresh.asked = std::chrono::steady_clock::now();
   if (group) {
     const HostDirectory directory(*group);

@@ -32,7 +32,7 @@ struct Allocation {
   RunOptions options;
 
   // Returns at the run's end. An interrupt stops it. Call it on a thread that is pinned to `cores`.
-  void run(const std::string& id, const ScenarioBundle& bundle) const;
+  void run(const std::string& id, const ScenarioBundle& bundle, const FolderRules& rules) const;
   // Throws Unreachable if no host of its group answers.
   GroupState state() const;
   // It asks the group's own hosts to make a result, since the others are in the middle of their runs.

@@ -13,7 +13,7 @@
 #include <map>
 #include <memory>
 
-#include "apps/sandbox/unwatched.hh"
+#include "apps/sandbox/folder_survey.hh"
 #include "base/errors.hh"
 #include "base/long_path.hh"
 #include "base/text.hh"

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "apps/sandbox/folder_survey.hh"
 #include "base/errors.hh"
 #include "base/remark.hh"
 #include "base/text.hh"
@@ -73,26 +74,20 @@ std::string why_left_out(const ChangedFiles& changed) {
       quoted_files(changed), advice_to_ignore(changed));
 }
 
-Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored) {
-  std::set<std::string> inputs;
-  for (const PlannedRun& run : plan.runs()) {
-    if (run.apps != nullptr) inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
-  }
-  Unwatched unwatched{{kAlwaysIgnored.begin(), kAlwaysIgnored.end()}, {inputs.begin(), inputs.end()}};
-  for (const std::string& pattern : ignored) {
-    const bool is_path = pattern.find('/') < pattern.size() - 1;
-    unwatched.patterns.push_back((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));
-  }
-  return unwatched;
-}
-
 InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
                        const std::vector<std::string>& ignored)
-    : folder_(folder), request_{.folder = plan.working_folder(), .out = folder.path()} {
+    : folder_(folder),
+      scenario_(plan.file()),
+      request_{.folder = plan.working_folder(), .out = folder.path()} {
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
-  const auto [patterns, inputs] = unwatched_in(plan, ignored);
-  request_.ignored = {patterns.begin(), patterns.end()};
-  request_.inputs = {inputs.begin(), inputs.end()};
+  for (const PlannedRun& run : plan.runs()) {
+    if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
+  }
+  request_.ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()};
+  for (const std::string& pattern : ignored) {
+    const bool is_path = pattern.find('/') < pattern.size() - 1;
+    request_.ignored.insert((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));
+  }
   // An edit to the scenario gives its runs other names, if it changes them.
   request_.own = SweepFolder::logs_of(folder.path());
   request_.own.insert({plan.file(), data_home()});
@@ -111,6 +106,22 @@ InputWatch::SharedList InputWatch::look() {
   latest_ = std::make_shared<FileList>(list_files(request_, latest_ ? *latest_ : nothing));
   folder_.note_logs(own_logs());
   return latest_;
+}
+
+// The store is named even before there is one. The scenario is not watched, but a program may read it.
+FolderRules InputWatch::rules_of(const FileList& now) const {
+  std::error_code absent;
+  FolderRules rules{.inputs = {now.inputs.begin(), now.inputs.end()},
+                    .ignored = {now.ignored.begin(), now.ignored.end()},
+                    .outputs = {weakly_canonical(data_home(), absent)}};
+  for (const std::string& path : now.own) {
+    if (!equivalent(request_.folder / path, scenario_, absent)) rules.outputs.push_back(path);
+  }
+  return rules;
+}
+
+void InputWatch::check_size() const {
+  if (first_) entries_to_copy(canonical(request_.folder), rules_of(*first_));
 }
 
 FileNotes InputWatch::notes_of(const FileList& now) {
@@ -154,15 +165,13 @@ ChangedFiles InputWatch::departures(const PlannedRun& run, const FileNotes& note
   return changed;
 }
 
-// A file that was not watched then has changed if it has been written since.
+// A file that was not watched then has changed, since the run may not have been given it.
 ChangedFiles InputWatch::changed_since(const PlannedRun& run, const FileNotes& notes) {
   const std::optional<EarlierList>& earlier = earlier_list(notes.list);
   if (!earlier) return {kWholeFolder};
   ChangedFiles changed = notes.unsteady;
   for (const std::string& path : earlier->changed) {
-    const ListedFile* const now = first_->find(path);
-    const bool is_as_then = now != nullptr && !earlier->list.covers(path) && now->changed_ns < notes.begun_ns;
-    if (!is_as_then && !notes.other.contains(path)) changed.insert(path);
+    if (!notes.other.contains(path)) changed.insert(path);
   }
   for (const auto& [path, then] : notes.other) {
     const ListedFile* const now = first_->find(path);
@@ -190,12 +199,14 @@ std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool
   return outdated;
 }
 
-void InputWatch::note_start(const PlannedRun& run) {
-  if (run.apps == nullptr) return;
-  SharedList now = look();
+FolderRules InputWatch::note_start(const PlannedRun& run) {
+  if (run.apps == nullptr) return {};
+  const SharedList now = look();
   folder_.note_files(run.name, notes_of(*now).text());
+  FolderRules rules = rules_of(*now);
   const std::lock_guard lock(mutex_);
-  at_start_[run.name] = std::move(now);
+  at_start_[run.name] = now;
+  return rules;
 }
 
 // Nobody saw what happened in between, so only times can tell of a change that was undone.

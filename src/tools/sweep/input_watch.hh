@@ -4,7 +4,7 @@
 #include <mutex>
 #include <span>
 
-#include "apps/sandbox/unwatched.hh"
+#include "apps/sandbox/folder_rules.hh"
 #include "tools/sweep/file_notes.hh"
 #include "tools/sweep/sweep_folder.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -13,14 +13,11 @@ namespace skein {
 
 using ChangedFiles = std::set<std::string>;
 
-// `ignored` is what --ignore gave.
-Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored);
-
 // Keeps a sweep from mixing runs that had different files. A run counts only if, from its start to its end,
 // the scenario's folder and its `inputs` were as they were when this command began. Thread-safe.
 class InputWatch {
  public:
-  // Lists the files, if any run has applications. Throws InputError.
+  // Lists the files, if any run has applications. `ignored` is what --ignore gave. Throws InputError.
   InputWatch(const SweepPlan& plan, const SweepFolder& folder, const std::vector<std::string>& ignored);
 
   struct Result {
@@ -31,7 +28,10 @@ class InputWatch {
   // its own sweep counted, unless `redo`.
   std::set<std::string> outdated(std::span<const Result> results, bool redo);
 
-  void note_start(const PlannedRun& run);
+  // Throws InputError if the scenario's folder is too large for each run to have a copy.
+  void check_size() const;
+  // Returns the rules by which the run is given the files that are watched, and no others of that folder.
+  FolderRules note_start(const PlannedRun& run);
   // Whether a try that an earlier sweep began has had today's files throughout.
   bool is_current(const PlannedRun& run);
   // What keeps the run from counting.
@@ -46,6 +46,7 @@ class InputWatch {
   };
 
   SharedList look();
+  FolderRules rules_of(const FileList& now) const;
   FileNotes notes_of(const FileList& now);
   const std::optional<EarlierList>& earlier_list(const std::string& id);
   bool concerns(const PlannedRun& run, const std::string& path) const;
@@ -53,6 +54,7 @@ class InputWatch {
   ChangedFiles changed_since(const PlannedRun& run, const FileNotes& notes);
 
   const SweepFolder& folder_;
+  const std::filesystem::path scenario_;
   ListRequest request_;
   SharedList first_;  // Null if there is nothing to watch.
   std::string first_id_;

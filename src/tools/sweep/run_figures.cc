@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "apps/sandbox/scratch.hh"
 #include "base/csv.hh"
 #include "base/long_path.hh"
 #include "base/mapped_file.hh"
@@ -178,12 +177,6 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   figures.warnings = killed_in(summary);
   for (const Json& warning : summary.value("warnings", Json::array()))
     figures.warnings.push_back(cell_of(warning));
-  if (const std::vector<std::string> files = uncopied_files_in(result); !files.empty()) {
-    figures.warnings.push_back(
-        fmt::format("it changed or removed the old {}. If it also mapped such a file or read another hard "
-                    "link to it, it may have got the old bytes: remove the file before the sweep",
-                    first_few(files)));
-  }
   figures.was_cut_short = was_cut_short(summary);
   figures.has_lost_host = has_lost_host(summary);
   figures.has_failed_app = !failures.empty() || std::ranges::any_of(summary.at("apps"), [](const Json& app) {

@@ -135,6 +135,7 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
         (options.redo && !figures.counts()))
       to_do_.push_back(at);
   }
+  if (!to_do_.empty()) watch_.check_size();
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
   for (const size_t run : to_do_) {
     if (!attempts_[run].all().empty()) folder.note_attempts(plan.runs()[run].name, attempts_[run].stored());
@@ -267,12 +268,12 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   if (std::optional<RunFigures> recovered = recover(run, allocation)) return std::move(*recovered);
   if (!wait_while([&] { return allocation.state().is_taken; }, "waiting for hosts that have another run"))
     return {};
-  watch_.note_start(run);
+  const FolderRules rules = watch_.note_start(run);
   const std::string id = new_run_id();
   folder_.note_start(run.name, id);
   std::optional<HostHold> hold;
   if (allocation.group) hold.emplace(HostDirectory(*allocation.group), Hold{.run = id});
-  allocation.run(id, run.bundle());
+  allocation.run(id, run.bundle(), rules);
   started_as = id;
   // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
   allocation.state();

@@ -17,14 +17,12 @@
 namespace skein {
 namespace {
 
-// Without what changes no run: comments, how it is judged, and what applications tell the sweep.
+// Without what changes no run: comments, how it is judged, and what is measured.
 std::string what_runs(std::string_view resolved) {
   toml::table table = toml::parse(resolved);
   for (const char* key : {"tolerance", "checks"}) table.erase(key);
   if (toml::array* apps = table["apps"].as_array()) {
-    for (toml::node& app : *apps) {
-      for (const char* key : {"inputs", "measures"}) app.as_table()->erase(key);
-    }
+    for (toml::node& app : *apps) app.as_table()->erase("measures");
   }
   std::ostringstream text;
   text << table;

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .program import PROGRAM
 
-MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth", "overlay")
+MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth")
 # A real machine loads these as they are asked for, and udev opens /dev/net/tun to all.
 MODULES += ("bridge", "tun", "crc32c_generic", "nft_chain_nat", "nft_masq", "nft_ct", "nft_socket")
 MODULES += ("nf_conntrack_netlink",)

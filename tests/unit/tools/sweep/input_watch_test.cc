@@ -199,14 +199,13 @@ TEST_F(WatchedSweep, AResultsFileIsWatchedIfItIsAnInput) {
   EXPECT_THAT(refusal(), testing::StartsWith(R"("result/links.csv", which)"));
 }
 
-TEST_F(WatchedSweep, AFileThatWasNotWatchedThenIsJudgedByItsTime) {
+TEST_F(WatchedSweep, ARunThatWasNotGivenAFileIsNotReusedOnceOthersAre) {
   put("../tool", "a");
+  const std::string name = sweep().plan.runs()[0].name;
   sweep({"conf"}).run(0);
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("conf", which)"));
   write_scenario("inputs = '../tool'");
-  EXPECT_EQ(refusal(), "");
-  let_file_clock_tick();
-  for (const char* name : {"../tool", "conf"}) put(name, "b");
-  EXPECT_THAT(refusal(), testing::StartsWith(R"("../tool", "conf", which)"));
+  EXPECT_NE(sweep().plan.runs()[0].name, name);
 }
 
 TEST_F(WatchedSweep, RunsFromAChangeOnAreLeftOutAndAreDoneAgainOnlyIfItMatters) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "apps/sandbox/folder_rules.hh"
+
+namespace skein {
+
+// A pattern with a slash is for the whole path, and any other for its last name.
+bool matches_pattern(const std::string& pattern, const std::string& path);
+
+// The entries below a canonical folder that each run copies, with a folder before what is in it. It follows
+// no link. Throws InputError if they are too many or too large.
+std::vector<std::filesystem::path> entries_to_copy(const std::filesystem::path& folder,
+                                                   const FolderRules& rules);
+
+}  // namespace skein
