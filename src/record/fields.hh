@@ -130,7 +130,7 @@ inline auto fields(HostFacts& r) {
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
                   r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers,
                   r.most_unplaced, r.answers, r.answers_late, r.late_answers, r.notices_read,
-                  r.notices_awaited);
+                  r.notices_awaited, r.full);
 }
 
 // The greatest value that a reader accepts.

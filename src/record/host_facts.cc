@@ -61,6 +61,7 @@ void absorb_answer(HostFacts& facts, const LoggedAnswer& answer) {
 
 void absorb_waits(HostFacts& facts, const Waits& second) {
   facts.waits += second;
+  if (second.is_full()) facts.full.add(second.time - Nanos{1});
   if (second.behind > Nanos{0}) facts.late_waits += second.while_behind();
 }
 
@@ -106,6 +107,19 @@ void Seconds::add(const Seconds& other) {
 }
 
 void Seconds::add(RunTime time) { add(Range{second_of(time), second_of(time)}); }
+
+uint64_t Seconds::count() const { return count_shared_with(*this); }
+
+uint64_t Seconds::count_shared_with(const Seconds& other) const {
+  uint64_t count = 0;
+  for (const Range a : ranges) {
+    for (const Range b : other.ranges) {
+      const uint32_t first = std::max(a.first, b.first), last = std::min(a.last, b.last);
+      count += first <= last ? uint64_t{last} - first + 1 : 0;
+    }
+  }
+  return count;
+}
 
 bool HostFacts::is_down_in_own_log() const {
   return std::ranges::count(taken_down, host, &TakenDown::host) > 0;

@@ -24,6 +24,8 @@ struct Seconds {
   void add(Range range);
   void add(const Seconds& other);
   void add(RunTime time);
+  uint64_t count() const;
+  uint64_t count_shared_with(const Seconds& other) const;
 };
 
 // All that the summary needs from one host's records, in a few kilobytes.
@@ -49,6 +51,7 @@ struct HostFacts {
   Seconds late_answers;
   Waits waits;       // Summed over the run.
   Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
+  Seconds full;      // In which its busiest thread was full.
   std::vector<Move> moves;
   std::vector<Takeover> takeovers;
   std::vector<TakenDown> taken_down;

@@ -11,6 +11,9 @@ namespace skein {
 // worker is more than half of kLateAfter behind the clock; offline it always does. Each such moment has one
 // cause.
 struct Waits {
+  // A thread that is this busy on average has no slack in its worse moments.
+  static constexpr double kFullLoad = 0.85;
+
   RunTime time{};  // The end of that second.
   Nanos span{0};   // How long the host took over it.
 
@@ -28,6 +31,7 @@ struct Waits {
   Nanos stolen_from_threads{0};  // Of `stolen`, the most that the scheduler's threads can have lost.
 
   int64_t second() const { return to_ns(time - Nanos{1}) / std::nano::den; }
+  bool is_full() const { return busiest_load >= kFullLoad; }
   Nanos for_itself() const { return for_workers + for_edge + for_link_state; }
   Nanos for_peers() const;
   Nanos in_all() const { return for_itself() + for_peers(); }

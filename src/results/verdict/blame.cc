@@ -15,8 +15,6 @@ namespace {
 
 using Cause = Blame::Cause;
 
-// A thread that is this busy on average has no slack in its worse moments.
-constexpr double kFullLoad = 0.85;
 // The step in which the kernel reports stolen time.
 constexpr Nanos kShortPiece = std::chrono::milliseconds{10};
 
@@ -32,6 +30,14 @@ Nanos surely_stolen(const Waits& waits) {
 
 bool accounts_for(Nanos time, Nanos lateness) { return 2 * time >= lateness; }
 
+// Whether its busiest thread was full in at least half of the seconds in which it made anything late. Real
+// packets can be late while the engine keeps time, and a mean over its waits takes in idle seconds too.
+bool was_full_when_late(const HostFacts& host) {
+  Seconds late = host.late_releases;
+  late.add(host.late_packets);
+  return late.count() > 0 && 2 * late.count_shared_with(host.full) >= late.count();
+}
+
 struct Suspect {
   Cause cause{};
   Nanos time{0};  // How much of a host's own waits it can account for.
@@ -40,13 +46,15 @@ struct Suspect {
 // Time that was taken from the threads accounts for as much of their waits, and for none of link state's.
 // The last four add up to all of the host's own waits. The first two are reasons for some of those, and so go
 // first. The chief is the first that accounts for half, or else the greatest of the four.
-Cause chief_cause(const Waits& waits) {
+Cause chief_cause(const HostFacts& host) {
+  const Waits& waits = host.late_waits;
   const Nanos for_threads = waits.for_workers + waits.for_edge;
   // A guest's kernel may count stolen time as its thread's own work. The short pieces are spread over the
   // whole span, so few of them fall in a burst.
   const Nanos miscounted = std::min(waits.stolen_from_threads, surely_stolen(waits) + kShortPiece);
-  const Nanos load =
-      waits.busiest_load >= kFullLoad ? waits.for_workers : std::max(waits.self_made - miscounted, Nanos{0});
+  const Nanos load = waits.is_full() || was_full_when_late(host)
+                         ? waits.for_workers
+                         : std::max(waits.self_made - miscounted, Nanos{0});
   const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, std::min(surely_stolen(waits), for_threads)},
                                          {Cause::kApplications, std::min(waits.crowded, for_threads)},
                                          {Cause::kLinkState, waits.for_link_state},
@@ -76,11 +84,16 @@ class Inquiry {
     const HostFacts& slowest =
         host_with_most([](const HostFacts& host) { return host.late_waits.for_itself(); });
     const Nanos own = slowest.late_waits.for_itself();
-    if (own > Nanos{0} && own >= longest_ - own_) return blame(slowest, chief_cause(slowest.late_waits), own);
+    if (own > Nanos{0} && own >= longest_ - own_) return blame(slowest, chief_cause(slowest), own);
     if (longest_ > Nanos{0} || !is_in_order(totals_)) return blame_network();
     if (const HostFacts& host = host_with_most(&HostFacts::epochs_late); host.epochs_late > 0) {
       return {Cause::kLinkState, name(host),
               fmt::format("{} did not build its link state in time. {}", name(host), kForLinkState)};
+    }
+    if (const HostFacts& host = host_with_most(was_full_when_late); was_full_when_late(host)) {
+      return {Cause::kLoad, name(host),
+              fmt::format("The engine kept time, but real packets on {} did not, {}", name(host),
+                          explain_load(host))};
     }
     if (const HostFacts& host = host_with_most(latest_start); latest_start(host) > kStartLateAfter) {
       return {
@@ -107,12 +120,28 @@ class Inquiry {
         is_alone() ? "The engine fell behind"
                    : fmt::format("{} held the run up for {:.0f}% of the time that it was behind", name(host),
                                  100 * std::min(1.0, share_of(held_for, longest_)));
-    return {cause, name(host), fmt::format("{}, {}", what, explain(cause, host.late_waits, held_for))};
+    return {cause, name(host), fmt::format("{}, {}", what, explain(cause, host, held_for))};
   }
 
-  std::string explain(Cause cause, const Waits& waits, Nanos lateness) const {
+  std::string explain_load(const HostFacts& host) const {
+    // About how many synthetic packets take a thread as long as one real one.
+    constexpr uint64_t kRealCost = 30;
+    const double busy = 100 * host.late_waits.busiest_load;
+    const std::string how =
+        host.late_waits.is_full() ? fmt::format("with its busiest thread {:.0f}% busy.", busy)
+        : was_full_when_late(host)
+            ? fmt::format("with its busiest thread at least {:.0f}% busy at the time.",
+                          100 * Waits::kFullLoad)
+            : fmt::format("through bursts of its own work, with its busiest thread {:.0f}% busy on average.",
+                          busy);
+    if (kRealCost * totals_.real.offered > totals_.synthetic.offered)
+      return how + " Most of the work was real packets: send fewer, or add cores.";
+    return how + " Add cores or hosts.";
+  }
+
+  std::string explain(Cause cause, const HostFacts& host, Nanos lateness) const {
+    const Waits& waits = host.late_waits;
     const auto ms = [](Nanos span) { return 1e3 * to_seconds(span); };
-    const double busy = 100 * waits.busiest_load;
     switch (cause) {
       case Cause::kHypervisor:
         return fmt::format(
@@ -129,17 +158,12 @@ class Inquiry {
       case Cause::kEdge:
         return "waiting for its applications' packets to be read. Send fewer, or give it more cores.";
       case Cause::kLoad:
-        return (waits.busiest_load >= kFullLoad
-                    ? fmt::format("with its busiest thread {:.0f}% busy.", busy)
-                    : fmt::format(
-                          "through bursts of its own work, with its busiest thread {:.0f}% busy on average.",
-                          busy)) +
-               " Add cores or hosts.";
+        return explain_load(host);
       case Cause::kStalls:
         return fmt::format(
             "with its busiest thread only {:.0f}% busy, so it was stalled. Stop other work on "
             "its machine; `skein doctor` finds stalls.",
-            busy);
+            100 * waits.busiest_load);
       case Cause::kNetwork:
         break;
     }

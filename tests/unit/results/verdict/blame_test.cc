@@ -87,6 +87,30 @@ TEST(Blame, NamesOnlyWhatCanAccountForTheLateness) {
   EXPECT_EQ(blame_of({waiting_for(1, 200ms), far, waiting_for(1, 200ms)}).cause, Cause::kNetwork);
 }
 
+// Real packets are late in seconds 1 and 2. The engine waits only as the run starts, with little to do.
+Blame blame_of_downloads(double busiest_load, Nanos first_wait) {
+  FakeRun run(1, [](RunHeader& header) { header.duration = 4s; });
+  FakeRun::Host& host = run.hosts[0];
+  host.add(Waits{.time = at_ms(1000), .span = 1s, .for_workers = first_wait, .behind = first_wait});
+  host.checkpoint(at_ms(1000));
+  for (const int64_t end_ms : {2000, 3000}) {
+    run.deliver(run.enter(0, 0, at_ms(end_ms - 500)), 5ms);
+    host.add(Waits{.time = at_ms(end_ms), .span = 1s, .busiest_load = busiest_load});
+    host.checkpoint(at_ms(end_ms));
+  }
+  host.end(at_ms(4000));
+  return run.merge().blame.value();
+}
+
+TEST(Blame, ThreadsThatWereFullWhileRealPacketsWereLateAreTheCause) {
+  for (const Nanos first_wait : {0ms, 2ms}) {
+    const Blame full = blame_of_downloads(0.93, first_wait);
+    EXPECT_EQ(full.cause, Cause::kLoad);
+    EXPECT_THAT(full.text, testing::EndsWith("Most of the work was real packets: send fewer, or add cores."));
+    EXPECT_THAT(blame_of_downloads(0.4, first_wait).text, HasSubstr("Stop other work"));
+  }
+}
+
 TEST(Blame, HostsThatOnlyWaitForEachOtherHaveASlowNetwork) {
   Waits first = waiting_for(1, 900ms);
   first.for_workers = 50ms;
