@@ -41,7 +41,7 @@ So on several hosts, a packet that meets a long and full queue between routers c
 
 ## What cannot be foreseen
 
-After the loss of a host, a synthetic terminal [still sends up to 400 ms of queue](bugs/terminal-keeps-sending-after-a-loss.md) that a foreseen handover would have lost. So may one under the policy `ground`, if an order for a link moves it with less warning than that. No link passes its rate.
+After the loss of a host, a synthetic terminal whose satellite is still up [sends up to 400 ms of queue](bugs/terminal-keeps-sending-after-a-loss.md) that a foreseen handover would have lost. So may one under the policy `ground`, if an order for a link moves it with less warning than that. No link passes its rate.
 
 A rerun of such a result loses no host, so it [cuts the lost satellites' queues itself](bugs/rerun-keeps-a-lost-hosts-queues.md).
 

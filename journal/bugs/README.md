@@ -11,8 +11,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
-- [After a host's loss, a synthetic terminal still sends up to 400 ms of its queue](terminal-keeps-sending-after-a-loss.md)
-- [Where outages hold, a live rise in rate cannot save a packet whose turn was skipped](live-lift-after-a-skipped-turn.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [A packet that an endpoint's own rule routes elsewhere can be recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
 - [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
@@ -253,6 +251,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A live fade differed from a planned one if it made a queue last over 60 s](live-fade-past-a-minutes-queue.md)
 - [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
 - [A live rise in rate differs from a planned one if a queue was to last over 60 s](live-lift-after-a-minutes-queue.md)
+- [A live rise in rate could not save a packet whose turn was skipped, or that was half sent](live-lift-after-a-skipped-turn.md)
+- [After a host's loss, a synthetic terminal still sent up to 400 ms of its queue](terminal-keeps-sending-after-a-loss.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of a satellite's rate turned an antenna that had a queue](live-rate-turns-a-queued-antenna.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)

@@ -14,6 +14,6 @@ Random worlds with a deep fade were run with its end planned and live. Of 48 wit
 
 **Cost.** Planned answers change if a wait would pass 60 s. Such a packet's `due_ns` is now when it is dropped, and those behind it find less room. The reference model does not have this rule: its worlds have no such waits.
 
-**What is left.** [A packet whose turn comes in its last seconds](live-lift-after-a-skipped-turn.md), where outages hold.
+**What was left.** [A packet whose turn comes in its last seconds](live-lift-after-a-skipped-turn.md), where outages hold.
 
 **Test.** `tests/system/test_long_waits.py`.

@@ -1,4 +1,4 @@
-# Where outages hold, a live rise in rate cannot save a packet whose turn was skipped
+# A live rise in rate could not save a packet whose turn was skipped, or that was half sent
 
 **Who found it.** A model, while it checked [the fix for waits of over a minute](live-lift-after-a-minutes-queue.md).
 
@@ -6,6 +6,22 @@
 
 **Cause.** On such a link a packet must also be sent within its 60 s. If the known rates cannot do that, the link skips it. The planned run knows of the rise, and starts on it.
 
-**Fix.** None yet. Packets now wait until their turn, which narrowed the bug to one packet's time of sending. To start on every packet and give up at 60 s would need no foresight, but under overload each turn comes just before that, so the link would deliver nothing. That was not built.
+Three more had the same root, which is that the limit of 60 s was applied to more than the wait for a turn.
 
-**Test.** `tests/open_bugs/test_live_lift.py`, which is expected to fail.
+| queue | what happened |
+|---|---|
+| An endpoint's, on any link | A change timed a half-sent packet again as if its turn came then. Past its minute it was `queue_full`, where the planned rise delivered it |
+| A synthetic terminal's | The same, once a change of rate had been counted off its first packet |
+| A cell's | Each slot's start dropped what was over 60 s old, half sent or not. A live change starts a slot, and a planned rate does not. Between slots nothing was dropped before its turn, so one packet waited 61.4 s |
+
+**Fix.** From scenario format 11 there is one rule: a packet whose turn comes within 60 s is sent. If a held outage would keep it past its minute, it has the link until that outage begins, and is given up then. Neither needs foresight of a rate. A cell's tail-drop queue drops a packet at exactly 60 s, and a managed one at its turn, as outside cells.
+
+| option | |
+|---|---|
+| Start on every packet, and give up at 60 s | Under overload each turn comes just before that, so the link would deliver nothing. Not built |
+| Count the deadline from the packet's turn | Passed the open test. But the sky is followed only for 60 s from a packet's joining, so by reading, an endless outage would have let it through. It also still skipped a packet by rates to come |
+| **Let only an outage end a packet that has begun** | Built |
+
+**What is left.** Where a link's rate follows elevation, a packet that is still being sent after its minute has the elevation of that moment, or of a later live change. Past skies are not kept.
+
+**Test.** `tests/system/test_long_waits.py`, from `test_a_packet_whose_turn_has_come_is_sent` on.

@@ -90,13 +90,15 @@ enum class Rule : uint8_t {
   kTagsInFilter,   // [DTC] is that text, if a name holds it.
   kDeclaredGrid,   // An element file's first line may give it.
 
-  kTimesAsWritten,         // Events, changes and slots keep their lengths.
-  kRoutesToDownEndpoints,  // A packet for one is lost at its link.
-  kStatedOutages,          // The resolved scenario says where a trace has switched them off.
-  kChangesWait,            // For the packets that were queued before they are known.
-  kOutagesOfHandovers,     // That wait counts outages only for events that may hand a terminal over.
-  kGroupsTimedAgain,       // A change to a group or a region does not wait for long queues.
-  kLongWaitsKeepRoom,      // A terminal's packet that is not to be sent in time stays queued until then.
+  kTimesAsWritten,            // Events, changes and slots keep their lengths.
+  kRoutesToDownEndpoints,     // A packet for one is lost at its link.
+  kStatedOutages,             // The resolved scenario says where a trace has switched them off.
+  kChangesWait,               // For the packets that were queued before they are known.
+  kOutagesOfHandovers,        // That wait counts outages only for events that may hand a terminal over.
+  kGroupsTimedAgain,          // A change to a group or a region does not wait for long queues.
+  kLongWaitsKeepRoom,         // A terminal's packet that is not to be sent in time stays queued until then.
+  kBegunIsSent,               // The limit on a wait ends with a packet's turn, unless an outage holds it.
+  kLossTakesTerminalsQueues,  // In a rerun, what a synthetic terminal had queued for a lost satellite is cut.
 };
 
 struct Waivers {

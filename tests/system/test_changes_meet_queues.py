@@ -251,6 +251,14 @@ def test_a_synthetic_terminal_loses_its_satellite(skein, direction, seed):
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("direction", ["up", "down"])
+def test_a_rerun_loses_a_synthetic_terminals_queue_with_its_satellites_host(skein, direction, seed):
+    case = Crowd(skein, seed, direction, "loss")
+    planned = case.counts(events=[{"at": "2 s", "until": "3 s", "node": "s/0/0", "down": True}])
+    assert case.counts(case.hosts, changes=[lost_host("s/0/0", 2000, 3000)]) == planned
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("direction", ["up", "down"])
 def test_a_live_rate_moves_a_synthetic_terminal_under_capacity(skein, direction, seed):
     case = Crowd(skein, seed, direction, "capacity")
     case.settings.update(

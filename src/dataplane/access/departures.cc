@@ -75,6 +75,7 @@ void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
   held.time = held.booking.fate == Fate::kDelivered ? leaves : link.lost_at();
   held.takes_link_until = link.was_cut() ? link.cut_time() : leaves;
   held.jitter = link.jitter();
+  if (held.was_timed_ahead) queue_.cut.add_unsent(link, leaves);
   if (!link.was_cut()) return;
   if (held.was_timed_ahead) {
     queue_.cut.add(link, held.from, held.sent, held.left);
@@ -120,14 +121,17 @@ void Departures::send_until(RunTime time) {
   for (Held& held : held_) {
     if (held.from >= time) return;
     if (held.waits_in_vain) continue;
-    if (held.sent <= time) {
+    held.has_begun = true;
+    if (held.sent <= time && held.booking.fate != Fate::kQueueFull) {
       held.from = held.sent;
       held.left = 0;
       continue;
     }
     cursor_.stand_at(cursor_.at(time - Nanos{1}));
     const RunTime since = std::max(std::chrono::floor<Nanos>(held.from), held.waiting.packet->time);
-    held.left -= link_at(held.waiting, since).capacity(held.from, time);
+    AccessLink link = link_at(held.waiting, since);
+    link.keep_deadline(held.deadline);
+    held.left -= link.capacity(held.from, time);
     held.from = time;
   }
 }
@@ -149,13 +153,16 @@ void Departures::time_again(RunTime now) {
     const RunTime joined = held.waiting.packet->time;
     AccessLink link = link_at(held.waiting, now);
     if (held.was_timed_ahead) link.set_joined(joined);
+    link.keep_deadline(held.deadline);
     const bool is_over = held.waits_in_vain && held.time < now;
-    if (is_over || link.times_out(turn, joined) ||
-        (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
-        queue.busy_until > held.deadline) {
+    const bool has_had_turn = held.has_begun && link.sends_what_it_begins();
+    if (is_over || (!has_had_turn && link.times_out(turn, joined)) ||
+        (held.left > 0 && !link.charge(queue.busy_until, turn, held.left))) {
       queue.busy_until = turn;
       std::optional<VainWait> wait{{held.time, held.booking}};
       if (!is_over) wait = held.was_timed_ahead ? link.end_of_wait(joined, turn) : std::nullopt;
+      // The link gives it up now.
+      if (has_had_turn && !wait) wait = {now, {Fate::kQueueFull}};
       wait ? wait_in_vain(std::move(held), *wait) : end(held, Fate::kQueueFull);
       continue;
     }

@@ -63,6 +63,7 @@ class Departures {
     TickTime deadline{};
     bool was_timed_ahead = false;  // As it joined the queue, and not at its turn.
     bool waits_in_vain = false;
+    bool has_begun = false;
     RunTime takes_link_until{};
     RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut().from`.
   };

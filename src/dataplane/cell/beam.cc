@@ -48,6 +48,7 @@ Beam::Beam(const Context& context, uint32_t cell, Direction direction, RunTime s
       cell_(cell),
       direction_(direction),
       is_fair_(context.network.scenario().cells[cell].is_fair),
+      sends_what_it_begins_(context.network.scenario().waivers.follows(Rule::kBegunIsSent)),
       epoch_end_(context.network.epoch_start(context.network.epoch_at(start))),
       dropped_(&context.memory),
       watch_(QueueWatch::make(context.network, context.recorder, false)) {
@@ -90,14 +91,16 @@ void Beam::add(Arrival arrival) {
   std::push_heap(arrivals_.begin(), arrivals_.end());
 }
 
-// At one instant an epoch starts, then packets leave, then turns are given, and then packets arrive.
+// At one instant an epoch starts, then packets leave, then turns are given, then waits run out, and then
+// packets arrive.
 void Beam::run_events(RunTime end) {
   if (epoch_ != nullptr) context_.cursor.stand_at(*epoch_);
   while (true) {
     const RunTime alarm = alarms_.empty() ? kNever : alarms_.top().first;
     const RunTime turn = has_turn_to_give() ? std::max(now_, from_ticks(free_at_)) : kNever;
+    const RunTime expiry = expiries_.empty() ? kNever : expiries_.top().first;
     const RunTime next =
-        std::min({epoch_end_, alarm, turn, arrivals_.empty() ? kNever : arrivals_.front().time});
+        std::min({epoch_end_, alarm, turn, expiry, arrivals_.empty() ? kNever : arrivals_.front().time});
     idle_until_ = next;
     if (next >= end) return;
     now_ = next;
@@ -109,6 +112,8 @@ void Beam::run_events(RunTime end) {
       if (members_[number].wakes == next) send(number);
     } else if (next == turn) {
       ready_.empty() ? deal_next() : give_turn();
+    } else if (next == expiry) {
+      expire();
     } else {
       std::pop_heap(arrivals_.begin(), arrivals_.end());
       Arrival arrival = std::move(arrivals_.back());
@@ -196,7 +201,9 @@ void Beam::begin_slot() {
     CellPackets lost{&context_.memory};
     for (auto next = member.sending.begin(); next != member.sending.end();) {
       const auto one = next++;
-      if (is_lost(*one, one->joined)) lost.splice(lost.end(), member.sending, one);
+      // Once it has had its turn, only the outages that begin in its first minute count from its joining.
+      const bool is_old = sends_what_it_begins_ && now_ - one->joined > kLongestQueueWait;
+      if (is_lost(*one, is_old ? now_ : one->joined)) lost.splice(lost.end(), member.sending, one);
     }
     for (const CellPacket& packet : lost) member.sending_bytes -= packet.bytes;
     member.queue.sift(is_lost, lost);
@@ -228,6 +235,21 @@ void Beam::end_with_slot(const Member& member, CellPacket packet) {
   const Detail why = why_cut(member, packet);
   why == Detail::kNone ? time_out(member, std::move(packet), why)
                        : lose(member, std::move(packet), Fate::kNoLink, why);
+}
+
+void Beam::expire() {
+  const uint32_t number = expiries_.top().second;
+  expiries_.pop();
+  Member& member = meet(number);
+  member.is_timed = false;
+  member.queue.drop_joined_by(now_ - kLongestQueueWait, dropped_);
+  for (; !dropped_.empty(); dropped_.pop_front())
+    time_out(member, std::move(dropped_.front()), Detail::kNone);
+  if (member.is_ready && member.queue.empty()) {
+    member.stand_down(now_);
+    ready_load_.add(member.load, -1);
+  }
+  enrol(number);
 }
 
 Beam::Member& Beam::meet(uint32_t number) {
@@ -270,10 +292,11 @@ Detail Beam::why_cut(const Member& member, const Waiting& waiting) const {
   return why == Detail::kLoss || why == Detail::kObstructed ? Detail::kNone : why;
 }
 
-// Whether a packet that joined then has waited too long, or is in a run of outages that will make it.
+// Whether a packet that joined then is in a run of outages that will make it wait too long.
 bool Beam::is_hopeless(const Member& member, RunTime joined) const {
   const RunTime too_late = joined + kLongestQueueWait + Nanos{1};
-  if (member.route.outage_end < epoch_->slot->end) return now_ >= too_late;
+  if (const RunTime outage_end = member.route.outage_end; outage_end < epoch_->slot->end)
+    return sends_what_it_begins_ ? outage_end > now_ && outage_end >= too_late : now_ >= too_late;
   return context_.cursor.outages_end(member.terminal, now_, now_ + kLongestQueueWait + Nanos{1}) >= too_late;
 }
 

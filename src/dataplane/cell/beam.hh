@@ -116,6 +116,7 @@ class Beam {
     int64_t served = 0;   // In bytes, counted on from the cell's `round_` if it has been idle.
     int64_t excused = 0;  // The bytes of its backlog that an outage left, and that count against no wait.
     RunTime wakes = kNever;
+    bool is_timed = false;  // It is in `expiries_`.
     bool was_out = false;   // An outage has kept its packets from the shared queue.
     bool is_ready = false;  // For a turn.
     int64_t rank = 0;       // Among those that are.
@@ -157,6 +158,7 @@ class Beam {
   bool is_hopeless(const Member& member, RunTime joined) const;
   bool ends_with_slot(const Member& member, Waiting& waiting, RunTime joined) const;
   void end_with_slot(const Member& member, CellPacket packet);
+  void expire();
 
   void arrive(Arrival arrival);
   void admit(CellPacket packet);
@@ -199,7 +201,7 @@ class Beam {
   const Context context_;
   const uint32_t cell_;
   const Direction direction_;
-  const bool is_fair_;
+  const bool is_fair_, sends_what_it_begins_;
   std::vector<Member> members_;
   std::vector<std::pair<uint32_t, uint32_t>>
       by_terminal_;  // The first of each run of terminals, and its member.
@@ -214,6 +216,7 @@ class Beam {
   uint32_t largest_ = 0, sent_largest_ = 0, next_largest_ = 0;
   std::vector<Arrival> arrivals_;  // A heap.
   Line<RunTime> alarms_;           // Some are outdated.
+  Line<RunTime> expiries_;         // No packet of a tail-drop queue has waited too long before its time here.
   Line<int64_t> ready_;            // Some are outdated, under a discipline.
   Management management_;
   std::unique_ptr<ManagedQueue<CellPacket>> shared_;

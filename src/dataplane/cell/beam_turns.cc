@@ -164,6 +164,9 @@ void Beam::leave(Member& member, CellPacket packet) {
 void Beam::enrol(uint32_t number) {
   Member& member = members_[number];
   const MemberQueue& queue = member.queue;
+  if (sends_what_it_begins_ && !queue.empty() && queue.is_tail_drop() &&
+      !std::exchange(member.is_timed, true))
+    expiries_.emplace(std::max(now_, queue.oldest() + kLongestQueueWait), number);
   member.excused = std::clamp<int64_t>(member.excused, 0, queue.bytes());
   const Load load{queue.empty() ? 0 : 1,
                   queue.bytes(),

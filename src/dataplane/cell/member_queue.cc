@@ -42,6 +42,10 @@ bool MemberQueue::pop(RunTime now, CellPackets& sending, CellPackets& dropped) {
   return is_sent;
 }
 
+void MemberQueue::drop_joined_by(RunTime time, CellPackets& dropped) {
+  while (!managed_ && !empty() && oldest() <= time) pop(time, dropped, dropped);
+}
+
 void MemberQueue::evict(CellPackets& dropped) {
   bytes_ -= dropped.emplace_back(managed_->evict().item).bytes;
   in_order_.pop_back();

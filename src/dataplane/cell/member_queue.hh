@@ -50,6 +50,8 @@ class MemberQueue {
   void push(CellPacket packet);
   // These two move a packet to the end of a list. False if the discipline has dropped it.
   bool pop(RunTime now, CellPackets& sending, CellPackets& dropped);
+  // Under tail drop.
+  void drop_joined_by(RunTime time, CellPackets& dropped);
   void evict(CellPackets& dropped);
   // Oldest first.
   void take_all(CellPackets& into) {

@@ -169,7 +169,7 @@ void Downlinks::book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime
     for (size_t at = 0; at < packets.size(); ++at)
       states[at] = std::bit_cast<int64_t>(&links_.state(index_of(packets[at].packet.to()) - routers));
   }
-  const PlainDownlinks plain{deliveries_, AccessLinks::quick_until(epoch),
+  const PlainDownlinks plain{deliveries_, links_.quick_until(epoch),
                              std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until())};
   // Where groups keep failing, as in an outage, they are tried less often.
   for (size_t at = 0, singly = 0; at < packets.size(); at += singly) {

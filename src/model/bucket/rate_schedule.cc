@@ -117,20 +117,27 @@ std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arri
   TickTime from = began_ = start_for(busy_until, arrival);
   Stage stage = stage_at(from);
   double left = bytes;
+  unsent_ = 0;
+  const TickTime must_leave_by = sends_what_it_begins_ ? Limiter::kForever : deadline_;
   while (stage.is_paused || from + stage.time_for(left) > stage.until) {
+    if (stage.is_paused && from <= deadline_ && stage.until > deadline_) {
+      if (!sends_what_it_begins_ || from <= std::max(began_, arrival)) return std::nullopt;
+      unsent_ = left;
+      return busy_until = from;
+    }
     if (!stage.is_paused) left -= stage.bytes_in(stage.until - from);
     from = stage.until;
-    if (from > deadline_) return std::nullopt;
+    if (from > must_leave_by) return std::nullopt;
     stage = stage_at(from);
   }
-  if (from + stage.time_for(left) > deadline_) return std::nullopt;
+  if (from + stage.time_for(left) > must_leave_by) return std::nullopt;
   busy_until = from + stage.time_for(left);
   return std::max(arrival, busy_until);
 }
 
-std::optional<TickTime> RateSchedule::charge_again(TickTime& busy_until, TickTime joined, double bytes) {
-  if (times_out(busy_until, joined)) return std::nullopt;
-  if (deadline_ != Limiter::kForever) deadline_ = joined + kLongestQueueWait;
+std::optional<TickTime> RateSchedule::charge_again(TickTime& busy_until, TickTime joined, double bytes,
+                                                   bool has_begun) {
+  if (!(has_begun && sends_what_it_begins_) && times_out(busy_until, joined)) return std::nullopt;
   return charge(busy_until, joined, bytes);
 }
 
@@ -160,12 +167,14 @@ TickTime RateSchedule::sent_by(TickTime from, double bytes, TickTime latest) {
 
 double RateSchedule::bytes_between(TickTime from, TickTime to, Capacity& sum) {
   if (sum.from != from || sum.to > to) sum = {from, from, 0};
-  for (;;) {
-    const Stage stage = stage_at(sum.to);
+  for (Capacity so_far = sum;;) {
+    const Stage stage = stage_at(so_far.to);
     const double bytes =
-        sum.bytes + (stage.is_paused ? 0 : stage.bytes_in(std::min(to, stage.until) - sum.to));
+        so_far.bytes + (stage.is_paused ? 0 : stage.bytes_in(std::min(to, stage.until) - so_far.to));
     if (to <= stage.until) return bytes;
-    sum = {from, stage.until, bytes};
+    so_far = {from, stage.until, bytes};
+    // A later packet may see pauses where this one does not.
+    if (stage.until <= deadline_) sum = so_far;
   }
 }
 

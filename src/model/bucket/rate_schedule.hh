@@ -48,7 +48,8 @@ class RateSchedule {
   // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
   // that is counted in packets holds any number of bytes.
   bool overflows(TickTime busy_until, TickTime arrival, double more_bytes = 0);
-  // Charges for a packet, and returns when it leaves. One that would miss the deadline costs nothing.
+  // Charges for a packet, and returns when it leaves. One that a pause would hold past the deadline is given
+  // up as that pause begins: see unsent(). It costs nothing if the link has not started on it by then.
   std::optional<TickTime> charge(TickTime& busy_until, TickTime arrival, double bytes);
   // When the link starts on a packet. With tokens that is before it came: as long as it took to earn them.
   TickTime start_for(TickTime busy_until, TickTime arrival);
@@ -56,7 +57,15 @@ class RateSchedule {
   bool has_older_tokens() { return earlier_stage_at(now_ - at(now_).burst).has_value(); }
   // When the link starts on the packet last charged for.
   TickTime began() const { return began_; }
+  // What the link gave up of that packet, in bytes.
+  double unsent() const { return unsent_; }
   TickTime deadline() const { return deadline_; }
+  // For a packet that is met again: the deadline that it had the first time, if the link has one.
+  void keep_deadline(TickTime first) {
+    if (deadline_ != Limiter::kForever) deadline_ = first;
+  }
+  // See Rule::kBegunIsSent.
+  bool sends_what_it_begins() const { return sends_what_it_begins_; }
   // Both: when a packet leaves, or nothing if it is dropped.
   std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
                                double more_bytes = 0) {
@@ -64,7 +73,7 @@ class RateSchedule {
     return charge(busy_until, arrival, bytes);
   }
   // For a packet that joined before now, and has so many bytes left. Nothing if it would now wait too long.
-  std::optional<TickTime> charge_again(TickTime& busy_until, TickTime joined, double bytes);
+  std::optional<TickTime> charge_again(TickTime& busy_until, TickTime joined, double bytes, bool has_begun);
   // Does the part of charge() that the settings which end by `time` have in a packet. It must outlast them.
   void skip_stages(TickTime& from, double& bytes, TickTime time);
 
@@ -82,8 +91,9 @@ class RateSchedule {
   void set_finely_timed() { is_finely_timed_ = true; }
   // The settings that held at a time before `now`, from the run's start on.
   virtual Stage past_stage_at(TickTime time) { return {at(time)}; }
-  // For a link that is not known to send anything after this time.
+  // For a link whose pauses are not followed past this time, and might never end.
   void set_deadline(TickTime time) { deadline_ = time; }
+  void set_sends_what_it_begins(bool does) { sends_what_it_begins_ = does; }
   // Where the last sum over this bucket's rates is kept, so that a long queue is not walked for each packet.
   // No answer depends on whether it was kept.
   virtual Capacity& last_capacity() = 0;
@@ -100,7 +110,8 @@ class RateSchedule {
   Limiter present_;
   TickTime now_;
   TickTime began_{}, deadline_ = Limiter::kForever;
-  bool is_finely_timed_ = false;
+  double unsent_ = 0;
+  bool is_finely_timed_ = false, sends_what_it_begins_ = true;
 };
 
 }  // namespace skein

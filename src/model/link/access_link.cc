@@ -35,6 +35,7 @@ AccessLink::AccessLink(EpochCursor& cursor, uint32_t terminal, Direction directi
   if (settings_.outages.holds() || (trace_ != nullptr && !trace_->rate_bps.empty())) set_finely_timed();
   // Later outages are not followed, and they might never let a packet through.
   if (settings_.outages.holds()) set_deadline(now + kLongestQueueWait);
+  set_sends_what_it_begins(network_.scenario().waivers.follows(Rule::kBegunIsSent));
 }
 
 // A packet that has waited in a Backlog is charged from its arrival, but meets the link as it is at its turn.
@@ -42,7 +43,7 @@ RateSchedule::Stage AccessLink::fine_stage_at(TickTime time) {
   const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
   const std::optional<Stage> traced = traced_stage_at(whole);
   Stage stage = traced ? *traced : untraced({at(time)}, whole);
-  if (!settings_.outages.holds()) return stage;
+  if (!settings_.outages.holds() || (whole > deadline() && sends_what_it_begins())) return stage;
   const Slot& slot = *sky_at(whole).slot;
   if (whole < slot.end) stage.until = std::min<TickTime>(stage.until, slot.end);
   if (const RunTime outage_end = slot.outage_end(terminal_); whole < outage_end) {
@@ -122,7 +123,7 @@ std::optional<VainWait> AccessLink::end_of_wait(RunTime joined, TickTime turn) {
   if (turn <= joined || !network_.scenario().waivers.follows(Rule::kLongWaitsKeepRoom)) return std::nullopt;
   const RunTime end = std::min(from_ticks(turn), joined + kLongestQueueWait);
   if (end < now_ || !is_cut_by(end)) return VainWait{end, {Fate::kQueueFull}};
-  const RunTime cut = time_of_cut(route_.slot_end, end);
+  const RunTime cut = first_cut(end);
   return VainWait{cut, {Fate::kNoLink, {}, why_lost(route_.slot_end, cut)}};
 }
 
@@ -137,8 +138,8 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
   const auto occasion = [&] {
     return network_.epoch_start(calendar_->stretch_end(network_.epoch_at(slot_end) - 1));
   };
-  was_cut_ = is_cut(slot_end, leaves);
-  if (was_cut_) cut_time_ = time_of_cut(slot_end, leaves);
+  was_cut_ = is_cut_by(leaves);
+  if (was_cut_) cut_time_ = first_cut(leaves);
   lost_at_ = was_cut_ ? cut_time_ : leaves;
   // An outage may take it before its link is cut.
   const bool is_let_go =
@@ -148,6 +149,7 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
   if (was_cut_ || is_let_go) {
     return {Fate::kNoLink, {}, why_lost(slot_end, lost_at_)};
   }
+  if (unsent() > 0) return {Fate::kQueueFull};
   if (settings_.obstructions && SightLine{network_, terminal_, route_.satellite}.is_blocked(leaves))
     return {Fate::kNoLink, {}, Detail::kObstructed};
   if (const double loss = loss_at(leaves); loss > 0 && draw_loss(leaves, packet_key) < loss)

@@ -41,7 +41,8 @@ struct AccessRoute {
   NodeId satellite = kNoNode;
   Nanos delay{0};  // With access_delay, and what events and the slot's draw add.
   RunTime outage_end{}, slot_end{};
-  std::optional<double> loss;  // If an event sets it.
+  std::optional<double> loss;       // If an event sets it.
+  RunTime lost_with_host = kNever;  // For a synthetic terminal's queue: see LoggedLosses.
 
   static AccessRoute in(const Slot& slot, uint32_t terminal, Nanos delay, std::optional<double> loss) {
     return {slot.satellite_of[terminal], delay, slot.outage_end(terminal), slot.end, loss};
@@ -72,7 +73,9 @@ class AccessLink : public LinkOutlook {
     return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) || is_in_tail(time) ||
            is_cut_by(time);
   }
-  bool is_cut_by(RunTime time) final { return is_cut(route_.slot_end, time); }
+  bool is_cut_by(RunTime time) final {
+    return time >= route_.lost_with_host || is_cut(route_.slot_end, time);
+  }
   // For a packet that has room in a tail-drop queue, but that the link would not send in time from `turn`:
   // until when it waits there, since a change may yet save it. Nothing if it is refused as it joins.
   std::optional<VainWait> end_of_wait(RunTime joined, TickTime turn);
@@ -88,8 +91,9 @@ class AccessLink : public LinkOutlook {
   bool was_cut() const { return was_cut_; }
   // Whether it was a `down` that cut it.
   bool was_severed() const {
-    return was_cut_ && calendar_->is_severed(from_, to_, network_.epoch_at(route_.slot_end),
-                                             network_.epoch_at(cut_time_));
+    return was_cut_ && (cut_time_ == route_.lost_with_host ||
+                        calendar_->is_severed(from_, to_, network_.epoch_at(route_.slot_end),
+                                              network_.epoch_at(cut_time_)));
   }
   RunTime cut_time() const { return cut_time_; }
 
@@ -99,6 +103,10 @@ class AccessLink : public LinkOutlook {
   Stage untraced(Stage stage, RunTime time) const;
   QueueLimit queue_at(TickTime time) override;
   std::optional<Stage> traced_stage_at(RunTime time);
+  // For a packet that is cut by `latest`.
+  RunTime first_cut(RunTime latest) {
+    return time_of_cut(route_.slot_end, std::min(latest, route_.lost_with_host));
+  }
   bool is_held(uint64_t packet_key, RunTime occasion) const;
   bool has_traced_loss(RunTime time) const { return trace_ != nullptr && trace_->loss.is_measured(time); }
   double loss_at(RunTime time);

@@ -1,5 +1,7 @@
 #include "model/link/cut_packets.hh"
 
+#include <cmath>
+
 namespace skein {
 
 // The packet waits behind them only if it is cut with them.
@@ -28,6 +30,10 @@ void CutPackets::add_waiting(const Network& network, RunTime end_of_wait, double
     batches.push_back({lost_at, true});
   batches.back().room.bytes += bytes;
   ++batches.back().room.packets;
+}
+
+void CutPackets::add_unsent(const AccessLink& link, RunTime time) {
+  if (link.unsent() > 0) batches.push_back({time, true, {std::round(link.unsent())}});
 }
 
 void CutPackets::forget_until(RunTime time) {

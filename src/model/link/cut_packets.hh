@@ -35,6 +35,8 @@ struct CutPackets {
   }
   // For a packet that waits in vain until then. It has its room until that epoch starts.
   void add_waiting(const Network& network, RunTime end_of_wait, double bytes);
+  // For one that `link` has just given up at `time`. What it did not send has its room until then.
+  void add_unsent(const AccessLink& link, RunTime time);
   void forget_until(RunTime time);
 
   // The room of those that have been passed, or with `or_from`, also of those from `from` on.

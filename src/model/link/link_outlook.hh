@@ -26,7 +26,11 @@ class LinkOutlook : public RateSchedule {
 
   // For a packet that is timed again: the sky is frozen where it was the first time, if that is still to
   // come.
-  void set_joined(RunTime joined) { sky_until_ = std::max(now_, joined + kLongestQueueWait); }
+  void set_joined(RunTime joined) {
+    sky_until_ = std::max(now_, joined + kLongestQueueWait);
+    has_outlasted_sky_ = sends_what_it_begins() && now_ > joined + kLongestQueueWait;
+    keep_deadline(joined + kLongestQueueWait);
+  }
 
   // When a packet leaves, or nothing if it is dropped. That is for good, so changes must wait for it.
   std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
@@ -82,6 +86,8 @@ class LinkOutlook : public RateSchedule {
   RunTime now_, sky_until_ = now_ + kLongestQueueWait;
 
  private:
+  bool has_outlasted_sky_ = false;  // Then no handover has ended its link, or will.
+
   bool is_cut_off(RunTime slot_end, RunTime leaves) const;
   Limiter look_up(TickTime time) override { return limiter_at(time, std::chrono::floor<Nanos>(time)); }
   Limiter limiter_at(TickTime time, RunTime sky_time);

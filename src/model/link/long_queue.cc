@@ -27,6 +27,7 @@ void QueueMemory::end_link(RunTime start) {
 // A handover that cuts it cuts every packet that comes before then, so only a `down` lets one pass it.
 Booking QueueMemory::cross(AccessLink& link, TickTime turn, RunTime leaves, uint64_t key, double bytes) {
   const Booking booking = link.cross(queue, leaves, key);
+  cut.add_unsent(link, leaves);
   if (link.was_severed()) {
     cut.add(link, turn, queue.busy_until, bytes);
     cut.batches.back().room.bytes = std::round(cut.batches.back().room.bytes);
@@ -92,7 +93,10 @@ void LongQueue::let_first_go(std::vector<Entry>& let_go) {
 void LongQueue::send_first(EpochCursor& cursor, RunTime since) {
   Entry& first = entries_.front();
   if (first.turn >= now()) return;
-  AccessLink{cursor, terminal_, direction_, since}.skip_stages(first.turn, first_left_, now());
+  first.has_begun = !first.waits_in_vain;
+  AccessLink link{cursor, terminal_, direction_, since};
+  link.keep_deadline(first.enters + kLongestQueueWait);
+  link.skip_stages(first.turn, first_left_, now());
 }
 
 void LongQueue::time_again(EpochCursor& cursor) {
@@ -119,7 +123,9 @@ void LongQueue::time_again(EpochCursor& cursor) {
     }
     const bool has_room =
         entry.waits_in_vain && is_sure(network.epoch_start(network.epoch_at(entry.takes_link_until)));
-    const auto charge = [&] { return link.charge_again(after_last_.queue.busy_until, entry.enters, left); };
+    const auto charge = [&] {
+      return link.charge_again(after_last_.queue.busy_until, entry.enters, left, entry.has_begun);
+    };
     if (entry.time(link, after_last_, left, charge) || !entry.wait_in_vain(link)) continue;
     if (!has_room) cut.add_waiting(network, entry.takes_link_until, left);
   }
@@ -132,8 +138,9 @@ void LongQueue::keep_room(Entry& entry, AccessLink& link, double left) {
   entry.turn = queue.busy_until;
   cut.from = entry.cut_after;
   if (!entry.waits_in_vain) {
-    entry.booking.fate =
-        link.charge_again(queue.busy_until, entry.enters, left) ? Fate::kNoLink : Fate::kQueueFull;
+    const bool is_given_up = entry.booking.fate == Fate::kQueueFull && link.sends_what_it_begins();
+    const bool is_sent = link.charge_again(queue.busy_until, entry.enters, left, entry.has_begun).has_value();
+    entry.booking.fate = is_sent && !is_given_up ? Fate::kNoLink : Fate::kQueueFull;
   }
   entry.leaves = from_ticks(queue.busy_until);
 }

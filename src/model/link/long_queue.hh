@@ -69,6 +69,7 @@ class LongQueue {
     // As it was last timed.
     Booking booking;
     bool waits_in_vain = false;            // See AccessLink::end_of_wait().
+    bool has_begun = false;                // The link is sending it, and `turn` has moved on.
     RunTime leaves{}, takes_link_until{};  // The second is sooner if its link is cut, or it waits in vain.
     TickTime turn{};
     RunTime cut_after{};  // What it left of CutPackets::from.

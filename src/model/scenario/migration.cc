@@ -127,7 +127,7 @@ std::vector<FormatStep> format_steps(int own) {
         {kWholeGroundDelay, ""},
         {kLongWaitsKeepRoom, ""},
         {kQueueOfLastRow, "the run outlasts a trace, so the size of its queue depends on duration" + kept}}},
-      {11, {kSprayedUsers}},
+      {11, {kSprayedUsers}, {{kBegunIsSent, ""}, {kLossTakesTerminalsQueues, ""}}},
   };
 }
 

@@ -348,7 +348,13 @@ AccessRoute AccessLinks::route_of(const Epoch& epoch, uint32_t terminal) const {
                           ? Nanos{link.delay_ns}
                           : terminal_link(network_, epoch, terminal, direction_).propagation +
                                 network_.terminal_settings(terminal).access_delay + changes().added_delay;
-  return AccessRoute::in(*epoch.slot, terminal, delay, loss);
+  AccessRoute route = AccessRoute::in(*epoch.slot, terminal, delay, loss);
+  const RunTime latest = epoch.start + 3 * kLongestQueueWait;
+  if (const std::optional<RunTime> lost =
+          logged_losses_.cut_of(route.satellite, route.satellite, epoch.start, latest);
+      lost && network_.scenario().waivers.follows(Rule::kLossTakesTerminalsQueues))
+    route.lost_with_host = *lost;
+  return route;
 }
 
 LongQueue* AccessLinks::meet_long_queue(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal) {

@@ -9,6 +9,7 @@
 #include "base/huge_array.hh"
 #include "base/random.hh"
 #include "model/link/cut_packets.hh"
+#include "model/link/logged_losses.hh"
 #include "model/link/noise_lanes.hh"
 #include "model/traffic/identity.hh"
 #include "model/traffic/link_places.hh"
@@ -171,8 +172,9 @@ class AccessLinks {
   bool lends_places() const { return places_.lends(); }
   bool has_noise() const { return noise_.is_needed(); }
   // A packet that leaves before this meets neither its slot's end nor a change, nor any limit on its wait.
-  static TickTime quick_until(const Epoch& epoch) {
-    return std::min({epoch.slot->end, LongQueue::sure_until(epoch), epoch.start + kLongestQueueWait}) -
+  TickTime quick_until(const Epoch& epoch) const {
+    return std::min({epoch.slot->end, LongQueue::sure_until(epoch), epoch.start + kLongestQueueWait,
+                     logged_losses_.next_after(epoch.start)}) -
            Nanos{1};
   }
 
@@ -290,6 +292,7 @@ class AccessLinks {
 
   const Network& network_;
   Direction direction_;
+  const LoggedLosses logged_losses_{network_};
   NoiseLanes::Plan noise_;
   // These two are by place. A State has no room for its CutPackets, and few need any.
   HugeArray<State> links_;
