@@ -14,8 +14,6 @@
 namespace skein {
 
 inline constexpr size_t kPageBytes = 4 << 10;
-// A file of up to this size is checked whole, and sent again whole if any of it has changed.
-inline constexpr uint64_t kCheapToResend = 1 << 20;
 
 // Empty if it cannot be opened.
 inline FileDescriptor open_to_follow(const std::filesystem::path& path) {
@@ -25,8 +23,9 @@ inline FileDescriptor open_to_follow(const std::filesystem::path& path) {
 
 // Nothing unless it is a regular file.
 inline std::optional<FileVersion> version_now(const FileDescriptor& file) {
-  struct stat facts {};
-  if (!file || ::fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode)) return std::nullopt;
+  struct statx facts {};
+  if (!file || ::statx(file.get(), "", AT_EMPTY_PATH, kVersionFacts, &facts) < 0 || !S_ISREG(facts.stx_mode))
+    return std::nullopt;
   return version_of(facts);
 }
 

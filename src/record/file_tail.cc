@@ -80,14 +80,14 @@ FileTail::Renames FileTail::find_renames(const FolderLook& look) const {
     if (const auto replaced = files_.find(path); replaced != files_.end() && !replaced->second.held.empty())
       continue;
     // A new file may have been given the inode of one that was removed. If it has moved on since the look,
-    // only its size and time can tell.
+    // only the time of its creation can tell.
     const Followed& known = files_.at(old.mapped());
     const FileDescriptor file = open_to_follow(folder_ / path);
     const size_t pages = known.digests.size();
     const std::optional<FileVersion> now = version_now(file);
     const bool is_same = now && now->inode == version.inode
                              ? !known.changed_page(file, pages / 2) && !known.changed_page(file, pages / 4)
-                             : version == known.version;
+                             : version.created == known.version.created;
     if (!is_same) continue;
     renames[old.mapped()] = path;
     bytes += old.mapped().size() + path.size();

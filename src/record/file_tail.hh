@@ -106,7 +106,9 @@ class FileTail {
   // The file whose journal this is, if the look has it, or else the path itself.
   static std::string journals_owner(const std::string& path, const FolderLook& look);
   uint64_t follow_by_instants(const std::string& owner, const FolderLook& look, uint64_t most, bool is_first);
-  std::optional<uint64_t> send_folder(const std::string& folder, uint64_t most);
+  std::optional<uint64_t> send_folder(const std::string& folder, const FolderLook& look, uint64_t most);
+  // Whether a long file among those paths has gone since the look. Only the next can tell if it was renamed.
+  bool lacks_a_long_file(const Reading& reading, const Paths& known_paths, const FolderLook& look) const;
   Reading read_one_instant(const std::function<Paths()>& list, uint64_t most) const;
   Reading read_changes(const Paths& paths, uint64_t most) const;
   // Those of `known_paths` that the reading lacks are removed.

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <chrono>
 
 #include "record/file_pages.hh"
@@ -48,12 +49,13 @@ uint64_t FileTail::follow_by_instants(const std::string& owner, const FolderLook
 
   const uint64_t most_at_once = kTurnsAtOnce * turns_most_ + (is_first ? kCheapToResend : 0);
   const std::string folder = owner.substr(0, owner.find('/') + 1);
-  if (const std::optional<uint64_t> bytes = send_folder(folder, most_at_once)) return *bytes;
+  if (const std::optional<uint64_t> bytes = send_folder(folder, look, most_at_once)) return *bytes;
 
   Paths paths{owner};
   for (const std::string_view ending : kJournalEndings) paths.push_back(owner + std::string(ending));
   const Reading reading = read_one_instant([&] { return paths; }, most_at_once);
-  if (reading.is_whole) return send(reading, paths, folder.empty());
+  if (reading.is_whole)
+    return lacks_a_long_file(reading, paths, look) ? 0 : send(reading, paths, folder.empty());
   if (reading.largest.empty()) {
     // A recording that never rests is followed as it grows, with its header. It is then of no one instant.
     const uint64_t size = look.files.at(owner).size;
@@ -72,22 +74,38 @@ uint64_t FileTail::follow_by_instants(const std::string& owner, const FolderLook
   return send_a_piece(reading.largest);
 }
 
-std::optional<uint64_t> FileTail::send_folder(const std::string& folder, uint64_t most) {
+std::optional<uint64_t> FileTail::send_folder(const std::string& folder, const FolderLook& look,
+                                              uint64_t most) {
   if (folder.empty() || !read_at_once_.insert(folder).second) return std::nullopt;
   for (const std::string& path : known_under(folder)) {
     if (files_[path].sent > kCheapToCompare) needs_one_instant(path);  // It is compared only if it does.
   }
   const auto list = [&] {
-    const std::shared_ptr<const FolderLook> look = FolderWatch(folder_ / folder).look({});
+    const std::shared_ptr<const FolderLook> now = FolderWatch(folder_ / folder).look({});
     Paths paths;
-    for (const auto& [name, version] : look->files) paths.push_back(folder + name);
+    for (const auto& [name, version] : now->files) paths.push_back(folder + name);
     for (const std::string& path : known_under(folder)) {  // Which may only be out of reach.
-      if (!look->files.contains(path.substr(folder.size()))) paths.push_back(path);
+      if (!now->files.contains(path.substr(folder.size()))) paths.push_back(path);
     }
     return paths;
   };
   const Reading reading = read_one_instant(list, most);
-  return reading.is_whole ? std::optional(send(reading, known_under(folder), true)) : std::nullopt;
+  const Paths known_paths = known_under(folder);
+  if (!reading.is_whole || lacks_a_long_file(reading, known_paths, look)) return std::nullopt;
+  return send(reading, known_paths, true);
+}
+
+bool FileTail::lacks_a_long_file(const Reading& reading, const Paths& known_paths,
+                                 const FolderLook& look) const {
+  return std::ranges::any_of(known_paths, [&](const std::string& path) {
+    const auto seen = look.files.find(path);
+    if (seen == look.files.end() || !files_.contains(path) || journals_owner(path, look) != path)
+      return false;
+    const Followed& known = files_.at(path);
+    const auto read = reading.files.find(path);
+    return known.sent > kCheapToResend && known.version.inode == seen->second.inode &&
+           (read == reading.files.end() || read->second.version.inode != known.version.inode);
+  });
 }
 
 // If two readings agree, the files were so in between. Their times alone would not show that: see sweep().

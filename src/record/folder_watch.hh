@@ -15,11 +15,18 @@ namespace skein {
 struct FileVersion {
   uint64_t inode = 0, size = 0;
   int64_t modified = 0;
+  // It tells a file from an earlier one with its inode. `modified`, if the file system does not keep it.
+  int64_t created = 0;
 
   bool operator==(const FileVersion&) const = default;
 };
 
-FileVersion version_of(const struct stat& facts);
+// A file of up to this size is checked whole, and sent again whole if any of it has changed.
+inline constexpr uint64_t kCheapToResend = 1 << 20;
+
+// What to ask statx() for.
+inline constexpr unsigned kVersionFacts = STATX_TYPE | STATX_INO | STATX_SIZE | STATX_MTIME | STATX_BTIME;
+FileVersion version_of(const struct statx& facts);
 
 // After any other error, a regular file may be there and only out of reach.
 constexpr bool means_no_file(int error) {

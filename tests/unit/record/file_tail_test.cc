@@ -275,6 +275,65 @@ TEST_F(FileTailTest, AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy) {
   EXPECT_TRUE(is_mirrored("call.2"));
 }
 
+TEST_F(FileTailTest, AFileThatGrowsAndIsRenamedTwiceInATurnKeepsItsCopy) {
+  append("call.part", std::string(3 * kTurn, 'c'));
+  for (int count = 0; count < 5; ++count) turn();
+  append("call.part", "trailer");
+  rename("call.part", "call.done");
+  const std::shared_ptr<const FolderLook> seen = look();
+  rename("call.done", "call.kept");
+  turn(*seen);
+  turn(kSmallTurn);
+  EXPECT_TRUE(is_mirrored("call.kept"));
+}
+
+TEST_F(FileTailTest, ANewFileWithTheInodeOfARemovedOneDoesNotGetItsCopy) {
+  append("old", std::string(3 * kTurn, 'o'));
+  for (int count = 0; count < 5; ++count) turn();
+  FolderLook seen = *look();
+  const FileVersion old = seen.files.extract("old").mapped();
+  seen.files["new"] = {old.inode, old.size + 1, old.modified + 1, old.created + 1};
+  turn(seen);
+  EXPECT_EQ(mirrored_["new"], "");
+}
+
+TEST_F(FileTailTest, ADatabaseThatIsRenamedAfterTheLookKeepsItsCopy) {
+  append("db", std::string(3 * kTurn, 'd'));
+  append("db-wal", "commit");
+  for (int count = 0; count < 5; ++count) turn();
+  for (const std::string name : {"db.1", "db.2"}) {
+    append("db-wal", "commit");
+    const std::shared_ptr<const FolderLook> seen = look();
+    rename("db", name);
+    if (name == "db.2") append("db", "new");
+    turn(*seen);
+    turn(kSmallTurn);
+    ASSERT_TRUE(is_mirrored(name)) << name;
+    rename(name, "db");
+    for (int count = 0; count < 5; ++count) turn();
+  }
+}
+
+// The renames are about one walk of the folder apart.
+TEST_F(FileTailTest, ALongFileThatIsRenamedTwiceDuringALookIsInIt) {
+  constexpr int kRounds = 50;
+  const auto call = [&](int number) { return files_ / ("call." + std::to_string(number)); };
+  for (int count = 0; count < 500; ++count) append("frame" + std::to_string(count), "x");
+  append("call.0", std::string(2 * kTurn, 'c'));
+  for (int round = 0; round < kRounds; ++round) {
+    const auto start = std::chrono::steady_clock::now();
+    const size_t files = look()->files.size();
+    const auto walk = std::chrono::steady_clock::now() - start;
+    const std::jthread application([&] {
+      std::this_thread::sleep_for(walk * round / kRounds);
+      std::filesystem::rename(call(2 * round), call(2 * round + 1));
+      std::this_thread::sleep_for(walk);
+      std::filesystem::rename(call(2 * round + 1), call(2 * round + 2));
+    });
+    ASSERT_GE(look()->files.size(), files) << round;
+  }
+}
+
 // The file, its folder, or the file with a new one in its place. Removals make every look a double one.
 TEST_F(FileTailTest, WhatIsRenamedDuringALookIsInItUnderSomeName) {
   namespace fs = std::filesystem;
