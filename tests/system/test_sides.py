@@ -125,6 +125,19 @@ def test_a_slow_client_keeps_a_majority_that_has_finished_up(machines):
     assert trial.ask_status_at_deadline() == {"h0"}
 
 
+def test_status_just_after_a_partition_waits_for_a_larger_side_that_is_slow(machines):
+    """Their pause is too short for h1 and h2 to lose each other."""
+    cluster = machines(3)
+    trial = Trial(cluster, 600).wait_for_traffic()
+    trial.cut(["h0"], ["h1", "h2"])
+    wait_until(lambda: cluster.hosts["h0"].output.count(": lost h") == 2, "h0 to lose the others")
+    cluster.signal(["h1", "h2"], signal.SIGSTOP)
+    status = cluster.skein.start("status", "--json", *cluster.options)
+    time.sleep(1)
+    cluster.signal(["h1", "h2"], signal.SIGCONT)
+    assert [host["state"] for host in status.wait(0).json()["hosts"]] == ["down", "up", "up"]
+
+
 def test_a_host_stays_down_once_the_log_has_routed_round_it(machines):
     """h1's death leaves h0 and h2, which never lost each other."""
     cluster = machines(3)

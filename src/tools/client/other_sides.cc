@@ -13,8 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kBetweenRounds = 200ms;
-// Nothing may hold up the news of a loss that is younger than this.
-constexpr Nanos kFreshNews = 1s;
 
 size_t position_of(const nlohmann::json& host, const Cluster& cluster) {
   return index_of(cluster.find(host.at("name").get<std::string>()));
@@ -141,18 +139,16 @@ bool OtherSides::ask_after(const HostDirectory& directory, const Status& status)
 
 bool OtherSides::wait_for_silent_ones(const HostDirectory& directory, const Status& status) {
   if (status.word.lost == 0) return false;
-  const nlohmann::json summary = nlohmann::json::parse(status.summary);
-  const nlohmann::json& hosts = summary.at("hosts");
+  const nlohmann::json hosts = nlohmann::json::parse(status.summary).at("hosts");
   HostSet up = 0, rivals = 0;
   std::vector<size_t> silent;
   for (const HostId host : hosts_in(first_hosts(hosts.size()))) {
     const nlohmann::json& entry = hosts[index_of(host)];
     const size_t position = position_of(entry, directory.cluster());
-    if (entry.at("state") == "up") {
+    // A partition's hosts are lost some milliseconds apart.
+    if (entry.at("state") == "up" && !contains(status.word.failing, host)) {
       up |= only(host);
     } else if (is_silent(position) && !contains(status.word.facts.outvoted, host)) {
-      if (summary.at("time_ns").get<int64_t>() - entry.at("down_at_ns").get<int64_t>() < kFreshNews.count())
-        return false;
       rivals |= only(host);
       silent.push_back(position);
     }
