@@ -12,6 +12,6 @@ At first a file that was put back could displace another, when two were rotated 
 
 Keeping a missing file for one more look was weighed, and not built. It would delay each new version of a checkpoint.
 
-**Cost.** A look after a removal takes twice as long. A file that is renamed during both walks is still sent again, and so is one that grows and is renamed twice within a turn.
+**Cost.** A look after a removal takes twice as long. A file that was [renamed twice](file-renamed-twice-is-sent-again.md) could still be sent again.
 
 **Tests.** `FileTailTest.WhatIsRenamedDuringALookIsInItUnderSomeName`, `FileTailTest.FilesThatAreRotatedDuringALookAreAllInIt` and `FileTailTest.AFileThatIsRenamedAgainAfterTheLookKeepsItsCopy`.

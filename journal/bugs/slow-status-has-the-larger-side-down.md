@@ -8,6 +8,10 @@
 
 **Fix.** The last try waits as long as any other call to a busy host.
 
-**What is left.** In the first second after a loss, `status` waits for a silent host for only 0.4 s, so that the loss is reported in time. A larger side that is slower than that looks as if it were paused, and is shown as down until it answers. That was seen once, at a load of over 300.
+**Left at first.** In the first second after a loss, `status` waited for a silent host for only 0.4 s, so that the loss was reported in time. A larger side that was slower than that was shown as down. That was seen once at a load of over 300, and a pause of 1 s shows it every time.
 
-**Test.** `test_a_slow_client_keeps_a_majority_that_has_finished_up`.
+**Second fix.** That exception is deleted: `status` gives the silent hosts 2.5 s more whenever they could be the side that is up. Hosts that are just about to be lost count among them, since a partition's losses come some milliseconds apart. That last case is from reading, and has no test.
+
+**Cost.** If half of the hosts or more are really silent, a `status` in that first second takes 2.5 s longer, as a later one always did. The progress line and the view do not wait, since they have been asking the other side from the first suspicion on.
+
+**Tests.** `test_a_slow_client_keeps_a_majority_that_has_finished_up` and `test_status_just_after_a_partition_waits_for_a_larger_side_that_is_slow`.
