@@ -39,7 +39,7 @@ A unit test caught the first rule for far hosts. Once one of two had gone, the o
 ## A move cannot hold from before the clock
 
 **Wrong guess:** that a run is saved once the move is agreed. With 30 ms added to one of three hosts, the first host found it within a second, and the move was set for 1.4 s. The run was still stopped, at 0.93 s.
-Endpoints keep time, and settle epochs as they do, so the run must first crawl through its arrears at a tenth of its pace. Time lost while a host is about to give up all its satellites is now excused, up to 30 s behind. The same run then ends whole, and passes its replay.
+Endpoints keep time, and settle epochs as they do, so the run must first crawl through its arrears at a tenth of its pace. Time lost while a host is about to give up all its satellites was then excused, up to 30 s behind, and the same run ended whole. [That excuse is gone](bugs/relief-excuses-thirty-seconds.md).
 
 ## On eight guests
 

@@ -11,7 +11,7 @@
 
 **Fix.** In loose order only the longest standstill counts once more, for its backlog.
 
-**Failed try.** The excuse for a relief was taken out too, and put back. Without it, runs that 0.5.0 finished whole were stopped just before the move: the one with 30 ms added, and one whose host fell to 1 Mbit/s for 8 s. With 8 ms, or 4 Mbit/s, a run is only 1.6 s behind. So the manual still names that exception.
+**Failed try.** The excuse for a relief was taken out too, and put back. Without it, runs that 0.5.0 finished whole were stopped just before the move: the one with 30 ms added, and one whose host fell to 1 Mbit/s for 8 s. With 8 ms, or 4 Mbit/s, a run is only 1.6 s behind. The excuse [went for good in 0.6.0](relief-excuses-thirty-seconds.md).
 
 **Not built.** Each of these would let the run with the far host end whole within the limit.
 

@@ -1,6 +1,7 @@
 """A machine that holds the others up gives all its satellites away, and no answer changes."""
 
 import contextlib
+import functools
 import re
 import signal
 import threading
@@ -38,8 +39,8 @@ def stalls(lab, name):
 
 
 @contextlib.contextmanager
-def is_far(lab, name):
-    lab.network.delay([name], 0.03)
+def is_far(lab, name, delay=0.008):
+    lab.network.delay([name], delay)
     yield
 
 
@@ -49,11 +50,7 @@ def has_a_thin_link(lab, name):
     yield
 
 
-@pytest.mark.parametrize(
-    "fault, victim, dilation",
-    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
-)
-def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
+def run_through(skein, machines, fault, victim, dilation):
     lab = machines(3)
     lab.start()
     settings = scenario(
@@ -67,12 +64,29 @@ def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, f
     skein.wait_for_run_time(run, 0.2, *lab.options)
     with fault(lab, victim):
         result = run.result()
+    assert {host["state"] for host in result.summary["hosts"]} == {"up"}
+    return run, result
+
+
+@pytest.mark.parametrize(
+    "fault, victim, dilation",
+    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
+)
+def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
+    run, result = run_through(skein, machines, fault, victim, dilation)
     summary = result.summary
     assert (summary["sync"], summary["stopped"], result.hosts[victim]["satellites"]) == ("exact", None, [])
     assert victim in {move["from"] for move in summary["moves"]}
-    assert {host["state"] for host in summary["hosts"]} == {"up"}
     replay = skein("replay", run.out, expect=FINISHED).stdout
     assert "synthetic digest: identical" in replay and re.search(r"packets: (\d+) of \1 identical", replay)
+
+
+@needs_delay_line
+def test_a_run_stops_at_five_seconds_behind_though_a_slow_host_is_to_be_relieved(skein, machines):
+    """At a tenth of the clock's pace, it would be 9 s behind by the time of the move."""
+    _, result = run_through(skein, machines, functools.partial(is_far, delay=0.03), "h2", 10)
+    stopped = result.summary["stopped"]
+    assert stopped and stopped["reason"] == "behind"
 
 
 def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpoint(skein, machines):

@@ -47,18 +47,6 @@ std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const P
   return balance_->look(hosts, sky_->placement(), sky_->placed_at());
 }
 
-// The host is waited for through one more epoch, while it sends what it still holds.
-bool LocalWork::awaits_relief() {
-  const RunTime placed_at = sky_->placed_at();
-  if (std::exchange(placed_at_, placed_at) != placed_at) {
-    HostSet working = 0;
-    for (const HostId host : sky_->placement()) working |= only(host);
-    if ((std::exchange(working_, working) & ~working & ~peers_.mesh().lost()) != 0)
-      relieved_at_ = placed_at + layout_->network.scenario().time.epoch;
-  }
-  return progress() < relieved_at_;
-}
-
 bool LocalWork::record_seconds(RunTime end) {
   record_waits(end);
   record_loads(end);

@@ -63,7 +63,6 @@ class LocalWork final : public RunWork {
   void lose(HostId peer) override;
   ChangeTarget& sky() override { return *sky_; }
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
-  bool awaits_relief() override;
 
   // run_control.cc
   bool awaits_controller() override { return control_ && control_->awaits_answer(); }
@@ -113,8 +112,6 @@ class LocalWork final : public RunWork {
   std::optional<LiveSky> sky_;
   std::optional<ControlLoop> control_;
   std::optional<BalanceWatch> balance_;
-  RunTime placed_at_ = kNever, relieved_at_{};
-  HostSet working_ = 0;  // The hosts with satellites from `placed_at_`.
   std::optional<StealMeter> steal_;
   std::optional<CrowdingMeter> crowding_;
   std::optional<std::promise<Nanos>> grace_;  // What apps_ending_ waits for, until it is given.

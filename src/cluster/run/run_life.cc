@@ -19,7 +19,6 @@ constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
 constexpr Nanos kLongestWaitForStart = 1s;
 constexpr Nanos kLongestWaitForController = 10s;
 constexpr Nanos kReportInterval = 100ms;
-constexpr Nanos kLongestWaitForRelief = 30s;
 
 // This host stood still for so long that it may release nothing more.
 class Fenced : public std::runtime_error {
@@ -163,9 +162,6 @@ void RunLife::check_own_health() {
   // A host that waits for a silent peer holds up the others, though they may hear that peer or have lost it.
   if (std::exchange(peer_waits_, false) || waits_)
     lag_limit_.excuse(last_awake_ - rules_.timeout.suspect_after(), awake);
-  // Endpoints keep time, so a move cannot hold from before the clock's reading, however far the run trails.
-  if (work_.awaits_relief() && awake - work_.progress() < kLongestWaitForRelief)
-    lag_limit_.excuse(last_awake_, awake);
   last_awake_ = awake;
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
   if (is_stopped()) return;

@@ -75,8 +75,6 @@ class RunWork {
   virtual ChangeTarget& sky() = 0;
   // Given every host's latest Progress, at each step of one host. Returns at once.
   virtual std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) = 0;
-  // Whether a host is to give all its satellites away, at a time that the run has yet to reach.
-  virtual bool awaits_relief() { return false; }
 
   // Before the start: whether the controller has yet to give its first answer.
   virtual bool awaits_controller() { return false; }
