@@ -28,7 +28,7 @@ The first filter knew only the 64-bit numbers of these calls, so a 32-bit progra
 
 ## A file in place of the pipe
 
-The notifier has [two](bugs/output-dropped-past-the-notifier.md) [bugs](bugs/programs-can-tell-the-notifier.md) left, and a file would need no notifier. So two kinds were built outside skein, in Python, and given to the same programs.
+The notifier has [two](bugs/output-dropped-past-the-notifier.md) [limits](bugs/programs-can-tell-the-notifier.md), and a file would need no notifier. So two kinds were built outside skein, in Python, and given to the same programs.
 One was a plain file, followed by a process that had a core to itself. The other was a FUSE file that ignores truncation and offsets.
 
 | program | pipe, no notifier | plain file | FUSE file |

@@ -6,11 +6,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
 - [A deserted run gets no result if a host that was down throughout is dropped](dropped-idle-host-leaves-run-unsaved.md)
-- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
-- [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [A packet that an endpoint's own rule routes elsewhere can be recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
 - [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
@@ -18,8 +15,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
-- [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 - [A removed run can come back with a host that was out of the cluster](removed-run-returns-with-an-old-host.md)
+
+## Limits of the design
+
+- [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
+- [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
+- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 
 ## Fixed up to 0.5.0
 
@@ -513,5 +515,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.6.0
 
+- [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
+- [A file that was renamed twice was sent to its mirrors again](file-renamed-twice-is-sent-again.md)
 - [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
 - [skein advised a lower `--scale`, which changes real packets' answers](advised-scale-changes-the-answer.md)

@@ -10,7 +10,7 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 
 **Cause.** [The filter](../output-that-does-not-block.md) sees only a descriptor's number, and reports 1 and 2.
 
-**Fix.** None yet for `FIONBIO`, which Python and Node.js use. Redirecting to a file in `$SKEIN_OUT` avoids it.
+**Fix.** There is none for `FIONBIO`, which Python and Node.js use. Redirecting to a file in `$SKEIN_OUT` avoids it.
 
 It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark, and a call that gives `O_NONBLOCK` alone shows none.
 At first the mark was missed after GNU make, which adds `O_APPEND`. The mark then [kept a socket blocking](socket-with-outputs-flags-blocks.md).
@@ -51,4 +51,21 @@ The time could be paid, but not the errors. Linux never gives one there, so corr
 
 A plain file and a FUSE file were [both tried](../output-that-does-not-block.md#a-file-in-place-of-the-pipe), and each broke more than it cured.
 
-**Test.** The first two in `tests/open_bugs/test_output_notifier.py`. For what is fixed, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted`, and `test_a_copy_that_was_made_non_blocking_soon_takes_any_write` and the three after it, in `tests/system/test_standard_streams.py`.
+**Test.** For what is fixed, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted`, and `test_a_copy_that_was_made_non_blocking_soon_takes_any_write` and the three after it, in `tests/system/test_standard_streams.py`.
+
+## An independent check
+
+A model that had not written this page asked whether output could simply be a regular file, and tried each thing that an ordinary user can give as descriptor 1. One program wrote 5,000,000 bytes in one call to a non-blocking copy. A script printed three lines, the second through `> /dev/stdout`, and again through `> /proc/self/fd/1`.
+
+| descriptor 1 | bytes kept | the script, either way |
+|---|---|---|
+| A pipe of 1 MiB | 1,048,576 | Whole |
+| A socket | 219,264 | The second line fails with `ENXIO` |
+| A raw terminal | 11,776 | Whole |
+| A regular file, opened to append | All | The first line is erased, with no error |
+| A file in memory, sealed against shrinking | All | The second line fails with `EPERM` |
+
+None passes both. The file's loss is the worse one: it needs only a common line of shell, where the pipe's needs a program that ignores a short write. A private `/dev/stdout` in the sandbox would leave `/proc/self/fd/1`, and would not follow a script's own redirections.
+Nor can the false alarm go, since a refused write leaves no trace in a pipe.
+
+The argument holds. This is now a limit of the design, and its two tests that were expected to fail are removed.
