@@ -61,6 +61,16 @@ def test_a_controller_has_scratch_files_of_its_own(any_user):
     assert not list(any_user.folder.glob("data/skein/**/.skein-unfinished-*/root"))
 
 
+def test_a_controller_has_inputs_too(any_user):
+    give(any_user, "steer.sh", f"stat -c %s model >$SKEIN_OUT/size; {ANSWER_EVERY_VIEW}")
+    large_file(any_user.folder / "model", 1 << 30)
+    routing = {"controller": "sh steer.sh", "inputs": ["steer.sh", "model"]}
+    file = any_user.write(scenario(duration="2 s", grace="30 s", routing=routing))
+    any_user("sweep", file, "--offline", "--ignore", "*", "--out", "study")
+    [size] = any_user.folder.glob("study/runs/*/apps/controller/size")
+    assert size.read_text() == f"{1 << 30}\n"
+
+
 def test_a_controller_shares_the_applications_scratch_files_to_its_end(any_user):
     app = {"name": "app", "on": "london", "command": "until [ -s asked ]; do sleep 0.05; done; cp asked told"}
     routing = {"controller": f"echo word >asked; {ANSWER_EVERY_VIEW}; sleep 0.3; cp told heard"}

@@ -30,7 +30,7 @@ struct Tally {
     const auto largest = std::ranges::max_element(parts, {}, [](const auto& part) { return part.second; });
     throw InputError(fmt::format(
         "each run of a sweep gets a copy of the scenario's folder, which has over {}, with the most in {}. "
-        "Name large data in an application's `inputs`, which are not copied, or give --ignore NAME for what "
+        "Name large data in the program's `inputs`, which are not copied, or give --ignore NAME for what "
         "no program reads",
         limit, excerpt(largest->first)));
   }

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.hh"
 
@@ -15,7 +16,8 @@ struct ControlSettings {
   // Gives every link's load. It is off because it slows forwarding by a third. Turn it on to study routes or
   // hot spots: journal/a-controller.md.
   bool records_loads = false;
-  std::string command;  // Empty unless the controller is the user's program.
+  std::string command;              // Empty unless the controller is the user's program.
+  std::vector<std::string> inputs;  // As an App's.
   // The controller is skein's own, which carries six times as much from the example's hot spot. It is off
   // because it changes the routes, and makes hops over twice as dear. Turn it on as a baseline for a routing
   // scheme: journal/balancing-by-load.md.

@@ -7,6 +7,7 @@
 #include "model/scenario/devices.hh"
 #include "model/scenario/environment.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/read_inputs.hh"
 #include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/suggest.hh"
@@ -78,9 +79,7 @@ App read_command(Section& section) {
   app.exports = read_env(section);
   if (app.exports.size() + app.command.size() > kLongestCommand)
     section.refuse("command", "this is too long for sh -c; put it in a script");
-  app.inputs = optional_texts(section, "inputs");
-  if (std::ranges::count(app.inputs, "") > 0)
-    section.refuse("inputs", "a path is empty; name a file or a folder");
+  app.inputs = read_program_inputs(section);
   for (Section* measure : section.tables("measures", {"file", "column", "pointer", "line", "skip", "failure"},
                                          kMostNamedMeasures))
     app.measures.push_back(read_measure(*measure));

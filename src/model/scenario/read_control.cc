@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.hh"
+#include "model/scenario/read_inputs.hh"
 
 namespace skein {
 namespace {
@@ -25,6 +26,7 @@ Nanos read_whole_epochs(Section& section, std::string_view key, Nanos usual, Nan
 void read_controller(Scenario& scenario, Section& section) {
   ControlSettings& control = scenario.control;
   if (section.has("controller")) control.command = trimmed(section.text("controller"));
+  control.inputs = read_program_inputs(section);
   control.balances = section.has("balance") && section.flag("balance", false);
   if (control.balances && (!control.command.empty() || section.has("next_hops")))
     section.refuse("balance", "it gives all next hops itself; leave out controller and next_hops");

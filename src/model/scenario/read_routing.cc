@@ -9,9 +9,9 @@ namespace skein {
 
 void read_route_tables(Reading& reading) {
   if (!reading.top.has("routing")) return;
-  Section& section =
-      reading.top.table("routing", {"weights", "next_hops", "metric", "equal_cost", "split", "convergence",
-                                    "balance", "controller", "period", "lag", "timeout", "show_terminals"});
+  Section& section = reading.top.table(
+      "routing", {"weights", "next_hops", "metric", "equal_cost", "split", "convergence", "balance",
+                  "controller", "inputs", "period", "lag", "timeout", "show_terminals"});
   reading.routing = &section;
   RoutingSettings& routing = reading.scenario.routing;
   const auto read = [&](std::string_view key, RouteFile (*parse)(InputFile&)) {

@@ -276,7 +276,7 @@ struct App {
   Nanos start{0};
   // Shell commands that set its `env`, to run before `command`. They may hold secrets.
   std::string exports;
-  // Only a sweep reads these. They change no run.
+  // Only a sweep reads these.
   std::vector<std::string> inputs;
   std::vector<NamedMeasure> measures;
   uint32_t device = 0;         // Its position in Endpoint::devices, from 1. 0 for the endpoint itself.

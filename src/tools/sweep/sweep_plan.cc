@@ -31,17 +31,19 @@ std::string what_runs(std::string_view resolved) {
 
 PlannedApps planned_apps(const Scenario& scenario, const std::filesystem::path& folder) {
   PlannedApps planned{.measures = named_measures_of(scenario)};
-  for (const App& app : scenario.apps) {
-    for (const std::string& input : app.inputs) {
+  const auto add_inputs = [&](std::string_view program, const std::vector<std::string>& inputs) {
+    for (const std::string& input : inputs) {
       std::error_code out_of_reach;
       if (!planned.inputs.insert(listed_path(folder, input)).second || exists(folder / input, out_of_reach))
         continue;
       throw InputError(
           fmt::format("{}: inputs: there is no {} on this machine; give a path from the scenario's "
                       "folder, or a whole one",
-                      app.name, without_controls((folder / input).string())));
+                      program, without_controls((folder / input).string())));
     }
-  }
+  };
+  for (const App& app : scenario.apps) add_inputs(app.name, app.inputs);
+  add_inputs("routing", scenario.control.inputs);
   return planned;
 }
 
