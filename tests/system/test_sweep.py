@@ -444,15 +444,15 @@ def test_with_every_host_down_it_says_so_and_resumes_later(skein, local_cluster)
 
 def test_a_failed_application_is_shown_and_only_redo_tries_it_again(skein):
     file = skein.write(
-        scenario(duration="1 s", apps=[{"on": "london", "name": "a", "command": "test -e mended"}])
+        scenario(duration="1 s", apps=[{"on": "london", "name": "a", "command": 'test "$MENDED"'}])
     )
     sweep(skein, file, expect=(APP_FAILED, LATE))
     (failed,) = table(skein)
     assert "a exited with status 1" in failed["reasons"]
-    (skein.folder / "mended").touch()
-    sweep(skein, file, "--ignore", "mended", expect=(APP_FAILED, LATE))
+    skein.environment["MENDED"] = "yes"
+    sweep(skein, file, expect=(APP_FAILED, LATE))
     assert table(skein) == [failed]
-    sweep(skein, file, "--ignore", "mended", "--redo")
+    sweep(skein, file, "--redo")
     assert column(skein, "run") != [failed["run"]] and "exited" not in column(skein, "reasons")[0]
 
 
