@@ -29,7 +29,8 @@ def test_results_outlast_the_disk_of_a_machine_with_most_of_the_hosts(skein):
         estate.lose_disk(machine)
         estate.up()
     estate.assert_nothing_is_lost()
-    assert listed(skein, estate.options) == {("saved", 3, 2)}
+    # As in containers, each boot id is mounted over the kernel's, and there is in truth one disk.
+    assert listed(skein, estate.options) == {("saved", 3, 1)}
 
 
 def test_copies_on_one_machine_of_several_are_not_saved(skein):
@@ -90,6 +91,30 @@ def test_a_runs_only_host_keeps_its_mirrors_through_a_long_stall(skein, local_cl
         time.sleep(11)
     answer.write_bytes(written)
     wait_until(lambda: has_mirrored(cluster.folder / "h1", 0, written), "the later output", timeout=30)
+
+
+@pytest.mark.parametrize(
+    "mounts, disks",
+    [
+        (["tmpfs", "tmpfs", "tmpfs"], 3),
+        (["tmpfs", "tmpfs", "overlay"], 2),
+        (["overlay", "overlay", "tmpfs"], 1),
+    ],
+)
+def test_a_file_system_that_does_not_show_its_disk_adds_none(skein, machines, mounts, disks):
+    cluster = machines(3)
+    for kind, disk in zip(mounts, cluster.disks.values()):
+        if kind == "tmpfs":
+            cluster.network.shell(f"mount -t tmpfs none {disk.folder}")
+        else:
+            layers = f"{disk.folder}-layers"
+            cluster.network.shell(
+                f"mkdir {layers}; mount -t tmpfs none {layers}; cd {layers}; mkdir l u w; "
+                f"mount -t overlay -o lowerdir=l,upperdir=u,workdir=w none {disk.folder}"
+            )
+    cluster.start()
+    skein.start_run(scenario(duration="100 ms"), "--offline", *cluster.options).wait(0)
+    assert listed(skein, cluster.options) == {("saved", 3, disks)}
 
 
 def test_containers_on_one_disk_are_one_disk(skein, machines):

@@ -1,57 +1,74 @@
 #include "cluster/store/site.hh"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <regex>
 #include <set>
 
 #include "base/file_descriptor.hh"
 #include "base/files.hh"
-#include "cluster/store/mount_facts.hh"
 
 namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Stands for all of a machine's file systems that do not say which disk they are on, and may share one.
-constexpr const char* kPooledDisk = "pooled";
+constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
 
-// A volume of several disks counts as the first.
-std::string whole_disk_of(const fs::path& about) {
+// Adds the disks beneath a block device. A loop device, or another with no hardware, may lead anywhere.
+bool find_disks(const fs::path& about, std::set<std::string>& disks) {
   std::error_code hidden;
-  if (fs::exists(about / "partition", hidden)) return whole_disk_of(about / "..");
-  const std::set<fs::path> below(fs::directory_iterator(about / "slaves", hidden), fs::directory_iterator{});
-  return below.empty() ? read_file(about / "dev") : whole_disk_of(*below.begin());
+  if (fs::exists(about / "partition", hidden)) return find_disks(about / "..", disks);
+  const std::vector<fs::path> below(fs::directory_iterator(about / "slaves", hidden), {});
+  if (!below.empty())
+    return std::ranges::all_of(below, [&](const fs::path& each) { return find_disks(each, disks); });
+  if (!fs::exists(about / "device", hidden)) return false;
+  disks.insert(fs::canonical(about).filename());
+  return true;
 }
 
-std::string disk_of_folder(const fs::path& folder, const std::string& machine, bool is_upper_layer) {
+uint32_t file_system_of(const fs::path& path) {
+  struct statfs facts {};
+  check_call(::statfs(path.c_str(), &facts), "look at " + path.string());
+  return static_cast<uint32_t>(facts.f_type);
+}
+
+std::string disk_of_folder(const fs::path& folder, const std::string& boot_id) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  // LXC and systemd-nspawn mount an id of the container's own there.
+  if (file_system_of(kBootId) != PROC_SUPER_MAGIC) return "";
   struct stat facts {};
   check_call(::stat(folder.c_str(), &facts), "look at " + folder.string());
   const std::string device = fmt::format("{}:{}", major(facts.st_dev), minor(facts.st_dev));
-  // A subvolume of btrfs has none.
-  const auto [id, number, type, source, options] = find_mount(&MountFacts::device, device);
-  if (source.starts_with("//")) return source.substr(0, source.find('/', 2));
-  if (const size_t end = source.find(":/"); end != std::string::npos) return source.substr(0, end);
-  std::error_code hidden;
-  if (const fs::path about = "/sys/dev/block/" + device; fs::exists(about / "dev", hidden))
-    return machine + whole_disk_of(about);
-  std::smatch upper;
-  if (type == "overlay" && !is_upper_layer &&
-      std::regex_search(options, upper, std::regex("upperdir=(/[^,]*)")) && fs::exists(upper.str(1), hidden))
-    return disk_of_folder(upper.str(1), machine, true);
-  const bool is_pooled = major(facts.st_dev) == 0 && type != "tmpfs";
-  return machine + (is_pooled ? kPooledDisk : device);
+  const uint32_t type = file_system_of(folder);
+  std::set<std::string> disks;
+  if (type == TMPFS_MAGIC) {
+    disks = {device};
+  } else if (type != BTRFS_SUPER_MAGIC && type != kZfsMagic &&
+             !find_disks("/sys/dev/block/" + device, disks)) {
+    return "";
+  }
+  return disks.size() == 1 ? fmt::format("{}/{}/", boot_id, *disks.begin()) : boot_id + '/';
 }
 
 }  // namespace
 
 StoreSite site_of_folder(const std::filesystem::path& folder, std::string address) {
-  const std::string machine = read_file("/proc/sys/kernel/random/boot_id");
-  return {disk_of_folder(folder, machine, false), machine, std::move(address)};
+  const std::string boot_id = read_file(kBootId);
+  return {disk_of_folder(folder, boot_id), boot_id, std::move(address)};
+}
+
+unsigned StoreSites::disks(std::span<const HostId> hosts) const {
+  std::set<std::string_view> names;
+  for (const HostId host : hosts) names.insert(sites_[index_of(host)].disk);
+  return static_cast<unsigned>(std::ranges::count_if(names, [&](std::string_view name) {
+    const auto next = names.upper_bound(name);
+    return next == names.end() || !next->starts_with(name);
+  }));
 }
 
 unsigned StoreSites::distinct(std::span<const HostId> hosts, std::string StoreSite::*trait) const {
@@ -74,10 +91,14 @@ std::vector<HostId> StoreSites::further_holders(std::vector<HostId> holders, std
     // A bit for each trait that a candidate adds, with the disk's the highest.
     std::vector<unsigned> gains(candidates.size());
     for (const auto trait : {&StoreSite::disk, &StoreSite::machine, &StoreSite::address}) {
-      if (distinct(holders, trait) >= kWantedCopies) continue;
-      const auto trait_of = [&](HostId host) -> const std::string& { return sites_[index_of(host)].*trait; };
+      const bool is_disk = trait == &StoreSite::disk;
+      if ((is_disk ? disks(holders) : distinct(holders, trait)) >= kWantedCopies) continue;
       for (size_t at = 0; at < candidates.size(); ++at) {
-        const bool is_new = std::ranges::count(holders, trait_of(candidates[at]), trait_of) == 0;
+        const std::string& its = sites_[index_of(candidates[at])].*trait;
+        const bool is_new = std::ranges::none_of(holders, [&](HostId holder) {
+          const std::string& held = sites_[index_of(holder)].*trait;
+          return is_disk ? held.starts_with(its) : held == its;
+        });
         gains[at] = 2 * gains[at] + (is_new ? 1 : 0);
       }
     }

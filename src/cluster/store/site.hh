@@ -12,9 +12,13 @@ namespace skein {
 
 inline constexpr unsigned kWantedCopies = 3;
 
-// Where a host's store lies. The texts mean nothing but for being the same as another host's.
+// Where a host's store lies.
 struct StoreSite {
-  std::string disk, machine, address;
+  // Only as far as it is known: "KERNEL/DISK/", "KERNEL/" or "". A site may be on any disk whose name begins
+  // with its own.
+  std::string disk;
+  // These two only help to choose holders. They mean nothing but for being the same as another host's.
+  std::string machine, address;
 };
 
 // Of a folder on this machine.
@@ -25,7 +29,8 @@ class StoreSites {
  public:
   explicit StoreSites(std::vector<StoreSite> sites) : sites_(std::move(sites)) {}
 
-  unsigned disks(std::span<const HostId> hosts) const { return distinct(hosts, &StoreSite::disk); }
+  // The fewest disks that their stores can be on.
+  unsigned disks(std::span<const HostId> hosts) const;
   // Whether they have one disk and one address, though the cluster has other addresses.
   bool are_huddled(std::span<const HostId> holders) const;
   // The candidates that bring the holders up to `wanted`, and to three disks, machines and addresses, as far

@@ -86,7 +86,7 @@ StoreSites TlsNetwork::sites() const {
     auto found = told_.find(sites.size());
     if (found == told_.end())
       found = std::ranges::find_if(told_, [&](const auto& each) { return each.second.address == address; });
-    sites.push_back(found == told_.end() ? StoreSite{address, address, address} : found->second);
+    sites.push_back(found == told_.end() ? StoreSite{"", address, address} : found->second);
   }
   return StoreSites(std::move(sites));
 }
