@@ -1,11 +1,13 @@
 """`cluster up` and `down`."""
 
+import re
 import shutil
 
+import pytest
 from promises.result import file_digests
 from support.network import Network
 from support.processes import kill
-from support.program import FINISHED, PROGRAM
+from support.program import FINISHED, INCOMPLETE, PROGRAM
 from support.scenario import scenario
 from support.ssh import start_ssh_servers
 
@@ -42,6 +44,42 @@ def test_hosts_outlive_their_ssh_sessions_on_machines_that_share_a_home(skein):
     assert list(result.hosts) == names and " 1 received" in result.app_output("ping")
     skein("cluster", "down", "lab.toml")
     skein("status", "--cluster", "lab.toml", expect=1)
+
+
+def assert_shows_no_key(command):
+    shown = command.stdout + command.stderr
+    assert "PRIVATE KEY" not in shown and not re.search(r"[A-Za-z0-9+/]{60}", shown)
+
+
+def test_up_works_through_a_terminal_and_shows_no_key(skein):
+    network = Network(skein, ["h0", "h1", "client"])
+    # The server gives each terminal to the group `tty` if there is one, which it may not do here.
+    network.shell(
+        "mount -t devpts -o ptmxmode=666 none /dev/pts; mount --bind /dev/pts/ptmx /dev/ptmx; "
+        "mount --bind /dev/null /etc/group"
+    )
+    ssh = start_ssh_servers(skein, network, ["h0", "h1"])
+    skein.prefix = network.on("client")
+    skein("cluster", "init", "lab.toml", *map(network.address, ["h0", "h1"]))
+    up = ("cluster", "up", "lab.toml", "--ssh", ssh + " -tt", "--skein")
+    for _ in "new files", "files that are there":
+        assert_shows_no_key(skein(*up, PROGRAM))
+        skein.run(scenario(duration="100 ms"), "--offline", "--cluster", "lab.toml", "--hosts", 2)
+        skein("cluster", "down", "lab.toml")
+    failed = skein(*up, "/no/such/skein", expect=(1, INCOMPLETE))
+    assert "/no/such/skein: not found" in failed.stdout
+    assert_shows_no_key(failed)
+
+
+@pytest.mark.parametrize("does", ["cat", "cat >&2", "sed 's/^/unknown command: /'", "tr -d '\\n'", "sh -v"])
+def test_a_remote_shell_that_repeats_its_input_shows_no_key(skein, does):
+    network = Network(skein, ["h0", "client"])
+    skein.prefix = network.on("client")
+    skein("cluster", "init", "lab.toml", network.address("h0"))
+    (skein.folder / "ssh").write_text(f"echo no entry >&2; {does}; exit 1")
+    up = skein("cluster", "up", "lab.toml", "--ssh", "sh ssh", expect=(1, INCOMPLETE))
+    assert "no entry" in up.stderr
+    assert_shows_no_key(up)
 
 
 def test_one_command_makes_and_starts_a_cluster_on_this_machine(skein):

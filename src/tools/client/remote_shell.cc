@@ -12,6 +12,7 @@
 #include "base/process.hh"
 #include "cluster/host/whereabouts.hh"
 #include "tools/client/cluster_origin.hh"
+#include "tools/client/key_parcel.hh"
 
 namespace skein {
 namespace {
@@ -35,34 +36,37 @@ std::string shell_word(const std::string& word) {
 
 // A stock sshd, such as a jump host's, drops connections once 10 are logging in. A machine that is down must
 // not keep the others waiting for long.
-std::optional<int> run_in_turn(const std::string& source, const std::string& ssh) {
+std::optional<int> run_in_turn(const KeyParcel& parcel, const std::string& ssh) {
   constexpr int kLoginsAtOnce = 8;
   static std::counting_semaphore<kLoginsAtOnce> turns(kLoginsAtOnce);
   turns.acquire();
   std::shared_ptr<void> turn(nullptr, [](void* /*nothing*/) { turns.release(); });
-  PipeEnds pipe = make_pipe();
-  const pid_t feeder = spawn({"sh", "-c", source}, {.out = pipe.write.get()});
-  const pid_t child = spawn({"sh", "-c", "exec env " + ssh}, {.in = pipe.read.get()});
-  pipe = {};
+  CensoredStream out(parcel, stdout), err(parcel, stderr);
+  const pid_t child = spawn({"sh", "-c", "exec env " + ssh},
+                            {.in = parcel.open().get(), .out = out.inlet(), .err = err.inlet()});
   std::optional<int> status;
-  const auto has_ended = [&] { return status || (status = poll_child(child)); };
+  const auto has_ended = [&] {
+    out.pass_on();
+    err.pass_on();
+    return status || (status = poll_child(child));
+  };
   poll_until(2s, has_ended);
   turn.reset();
   if (!poll_until(kLongestLogin, has_ended)) {
     ::kill(child, SIGKILL);
     wait_for_child(child);
   }
-  ::kill(feeder, SIGKILL);
-  wait_for_child(feeder);
+  out.finish();
+  err.finish();
   return status;
 }
 
 // A login that was dropped is tried again, but not one that has waited in vain. Nothing if ssh did not end.
-std::optional<int> log_in(const std::string& source, const std::string& ssh) {
+std::optional<int> log_in(const KeyParcel& parcel, const std::string& ssh) {
   constexpr int kTries = 3;
   const auto deadline = std::chrono::steady_clock::now() + kLongestLogin / 2;
   for (int tries = 1;; std::this_thread::sleep_for(500ms * tries++)) {
-    const std::optional<int> status = run_in_turn(source, ssh);
+    const std::optional<int> status = run_in_turn(parcel, ssh);
     if (status != kSshFailed || tries == kTries || std::chrono::steady_clock::now() > deadline) return status;
   }
 }
@@ -89,20 +93,21 @@ bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShel
   std::vector<std::string> origin = origin_here(cluster);
   std::ranges::transform(origin, origin.begin(), shell_word);
   const std::string script = fmt::format(
-      "if [ \"$( (cd {there} && {checksum}) 2>/dev/null)\" = \"$0\" ]; then cat >/dev/null; else "
-      "rm -f {spare}; mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
+      "if [ \"$( (cd {there} && {checksum}) 2>/dev/null)\" = \"$0\" ]; then {unpack} >/dev/null; else "
+      "rm -f {spare}; mkdir -p {new} {there}/{keys} && {unpack} | tar -x --no-same-owner -C {new} && "
       "mv -f {new}/{keys}/*.pem {there}/{keys} && mv -f {new}/{file} {there} && rm -r {new} || {{ rm -rf "
       "{new}; exit 1; }}; fi; "
       "(printf '%s\\n' {origin} >{new}.origin && mv -f {new}.origin {there}/{origin_file} || rm -f "
       "{new}.origin) 2>/dev/null; "
       "[ -s {spare} ] || (head -c 262144 /dev/urandom >{spare}) 2>/dev/null; "
       "{then}",
-      fmt::arg("checksum", checksum), fmt::arg("origin", fmt::format("{}", fmt::join(origin, " "))),
-      fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name) + ".$$"),
-      fmt::arg("there", there), fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
+      fmt::arg("unpack", KeyParcel::kUnpack), fmt::arg("checksum", checksum),
+      fmt::arg("origin", fmt::format("{}", fmt::join(origin, " "))), fmt::arg("origin_file", kOriginFile),
+      fmt::arg("new", there + shell_word("/.new-" + host.name) + ".$$"), fmt::arg("there", there),
+      fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
       fmt::arg("spare", there + shell_word("/.room-" + host.name)), fmt::arg("then", then));
   const std::optional<int> ended =
-      log_in(fmt::format("tar -c --dereference -C {} -- {}", shell_word(folder), files),
+      log_in(KeyParcel(fmt::format("tar -c --dereference -C {} -- {}", shell_word(folder), files)),
              fmt::format("{} {} {}\"$(cd {} && {})\"", shell.ssh, shell_word(host.address),
                          shell_word("sh -c " + shell_word(script) + ' '), shell_word(folder), checksum));
   if (!ended) {
