@@ -15,7 +15,7 @@
 
 A roll never grows just because a survey found no copy: the disk that has one may not be mounted.
 
-**Leftovers.** A host that was dropped has copies of runs that were removed since, and is on none of those rolls. On disk that is the same as a host that was down while its peer was lent. So its copies go only if `up` is adding it, and it has been with a host of the roll at every start since it last caught up. They also go if it handed over to such a host, and has not served since.
+**Leftovers.** A host that was dropped has copies of runs that were removed since, and is on none of those rolls. On disk that is the same as a host that was down while its peer was lent. So its copies go only if `up` is adding it, and it has been with a host of the roll at every start since it last caught up. They also go if it has handed over, and has not served since.
 
 The first version had a joining host obey every tombstone. A check's case showed that this deletes a second cluster's results when its hosts are added to the first.
 

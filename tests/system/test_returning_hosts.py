@@ -249,6 +249,26 @@ def test_a_returning_host_removes_nothing_from_its_former_peers_new_disks(skein,
     assert lab.listed() == {lab.run: "saved"}
 
 
+def test_a_run_stays_removed_though_every_host_was_replaced_while_one_was_out(skein, local_cluster):
+    lab = Lender(skein, local_cluster(3), 0, 1)
+    lab.up(lab.own, 0)
+    lab.up(lab.own, 2)
+    lab.remove(lab.own)
+    lab.up(lab.own, 1, 2)
+    assert lab.listed() == {}
+
+
+def test_a_host_that_handed_nothing_over_keeps_its_result_from_strangers(skein, local_cluster):
+    cluster = local_cluster(3)
+    lab = Lender(skein, cluster, 0, 1)
+    skein("cluster", "down", lab.own)
+    lab.up(lab.lent, 0)
+    lab.up(lab.lent, 2)
+    lab.remove(lab.lent)
+    lab.up(lab.lent, 1, 2)
+    skein("fetch", lab.run, "--out", "fetched", "--cluster", lab.lent)
+
+
 def test_a_joining_hosts_removal_excuses_no_missing_result(skein, local_cluster):
     cluster = local_cluster(3)
     lab = Lender(skein, cluster, 0, 1, 2)

@@ -9,8 +9,10 @@ bool share_a_host(const Roll& one, const Roll& other) {
   return std::ranges::find_first_of(one, other) != one.end();
 }
 
-// It is being put back into the cluster that made the removal, and has served no other meanwhile.
-bool returns_to(const Roll& roll, const Inventory& held) { return share_a_host(held.kin, roll); }
+// It has only leftovers, or is being put back into the cluster that made the removal and has served no other.
+bool returns_to(const Roll& roll, const Inventory& held) {
+  return held.kin.contains(kHandedOver) || share_a_host(held.kin, roll);
+}
 
 bool is_meant_for(const Roll& roll, const std::string& entry, const Inventory& held, const std::string& run) {
   if (roll.empty()) return true;

@@ -19,6 +19,10 @@ using RollsByRun = std::map<std::string, Roll>;
 // lost only if it turns up with a newer one: most such hosts stay down.
 inline constexpr char kOlderThan = '<';
 
+// Among the kin of a host that is being added: it handed all its runs over, and has not served since. So no
+// cluster counts on its copies.
+inline constexpr const char* kHandedOver = "(handed-over)";
+
 inline std::string roll_entry(const std::string& name, const std::string& trait) {
   return name + ' ' + trait;
 }

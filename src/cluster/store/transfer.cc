@@ -72,6 +72,7 @@ Inventory take_inventory(Store& store, Attendance& attendance, std::string_view 
   const Arrival arrival = attendance.arrival();
   if (arrival != Arrival{}) inventory.kin = store.kin(Kin::kHeirs);
   if (arrival.is_joining) {
+    if (!inventory.kin.empty()) inventory.kin.insert(kHandedOver);
     inventory.kin.merge(store.kin(Kin::kCompany));
     inventory.kin.insert("itself");  // It is no host's entry. So even a new disk is seen to arrive.
   }

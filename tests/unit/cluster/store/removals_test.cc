@@ -25,6 +25,18 @@ TEST(Removals, ReachAnArrivingHostOnlyThroughKinThatIsSeenToHaveStayed) {
   EXPECT_TRUE(judged(std::nullopt).overruled.contains("run-1"));
 }
 
+TEST(Removals, ReachAnArrivingHostThatHadHandedOverWhoeverItsHeirsWere) {
+  for (const bool has_handed_over : {false, true}) {
+    Inventory a, b;
+    a.rolls["run-1"] = {"a"};
+    b.kin = {"gone"};
+    if (has_handed_over) b.kin.insert(kHandedOver);
+    b.objects.push_back({.key = {"run-1", "part-0"}});
+    std::vector<std::pair<HostId, Inventory>> inventories{{HostId{0}, a}, {HostId{1}, b}};
+    EXPECT_EQ(judge_removals(inventories, {"a", "b"}, {}).upheld.contains("run-1"), has_handed_over);
+  }
+}
+
 TEST(Removals, AreNotWithdrawnWhileTheAnswerHangsOnASilentHost) {
   EXPECT_TRUE(judged(std::nullopt).undecided.contains("run-1"));
 }
