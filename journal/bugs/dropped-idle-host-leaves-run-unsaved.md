@@ -6,6 +6,8 @@
 
 **Cause.** The holders' notes end when they die. They cannot tell a host that stayed down from one that came up later and took a result.
 
-**Fix.** None yet. Counting such a host as harmless was the earlier rule, and gave a second result for a saved run, which is worse. The client's note knows which runs were saved, so `cluster up` could tell the hosts. That was not built.
+**Fix.** Only the operator knows that the host and the disk are gone for good, so `skein save RUN` says so, and the messages about a draft name it. It takes the same claim from every host as a host's own writing does, and waives only the tests for a result out of sight. Its revision is marked as the operator's, and loses to any other first revision that turns up: a client may have been told that that one was saved.
 
-**Test.** `tests/open_bugs/test_dropped_idle_host.py`.
+Counting such a host as harmless was the earlier rule, and gave a second result for a saved run. `cluster up` could tell the hosts which runs the client's note has as saved, but another client's are not in it.
+
+**Tests.** `tests/system/test_save.py`, two in `one_result_test.cc`, and the simulator's world `drafts`. The open test asked that the hosts save the run by themselves. Its successor has the same faults, and asks that they do not until they are told.

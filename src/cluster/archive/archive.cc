@@ -132,7 +132,10 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
       notes.push_back(why_no_result(view));
       return {.run = view.run, .standing = doubt};
     }
-    if (is_replicated()) return {.run = view.run, .standing = Standing::kDraft};
+    if (is_replicated()) {
+      notes.push_back(fmt::format("run {} has no result yet; {}", view.run, advice_to_adopt(view.run)));
+      return {.run = view.run, .standing = Standing::kDraft};
+    }
     // A store without a cluster has no host to write the revision. But no more parts can arrive, so this is
     // the revision that `fetch` will write.
     const Revision first = compose_first(view, Author::kHost);
@@ -263,7 +266,11 @@ Listing Archive::settle(RunView view, bool or_draft) {
   if (!standing) {
     if (view.is_under_way()) refuse_unended(view.run);
     if (or_draft) return draft(why_no_result(view));
-    throw NotSaved(why_no_result(view) + kReadAnyway);
+    const std::string give_up = fmt::format(
+        "; to do without those hosts, take them out of the cluster file, and give `skein cluster up` and "
+        "`skein save {}`",
+        view.run);
+    throw NotSaved(why_no_result(view) + kReadAnyway + (view.has_revision() ? "" : give_up));
   }
 
   drop_rivals(view, revisions);

@@ -23,7 +23,8 @@ struct ArchiveOptions {
 //
 // A run's first revision is its result, and only one is ever written. The run's own client may have it
 // written on any host that took part. Anyone else must first take that right from every host that may
-// have it, and know that no result is on a disk out of sight. See src/cluster/store/README.md.
+// have it, and know, or be told by an operator, that no result is on a disk out of sight. See
+// src/cluster/store/README.md.
 class Archive final : public Results {
  public:
   explicit Archive(Store& store, ArchiveOptions options = {})
@@ -62,6 +63,7 @@ class Archive final : public Results {
   std::string last(const std::vector<std::string>& running, bool to_remove) override;
 
   // archive_writing.cc
+  Listing adopt(const std::string& run) override;
   // A cluster's client concludes in two steps, so that it offers every host the same revision. The first
   // gives the result if there is one, a draft if not, and no run at all while some host is still in it.
   Listing draft(const std::string& run, size_t least_hosts);

@@ -26,7 +26,7 @@ constexpr const char* kLeftToHosts = "left-to-hosts";
 // A result that is damaged everywhere may be written again, but only just as it was.
 std::optional<Revision> as_it_was(const RunView& view, Revision revision) {
   for (const std::optional<Author> author :
-       std::array<std::optional<Author>, 3>{Author::kClient, Author::kHost}) {
+       std::array<std::optional<Author>, 4>{Author::kClient, Author::kHost, Author::kOperator}) {
     revision.author = author;
     revision = decode_revision(encode_revision(revision));
     if (std::ranges::count(view.lost, revision_name(revision)) > 0) return revision;
@@ -76,8 +76,8 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
     if (!are_copies) return;
     throw RecordsMissing(
         fmt::format("run {} has no result here: what is here of it was copied before it was saved; restore a "
-                    "later backup",
-                    view.run));
+                    "later backup, or {}",
+                    view.run, advice_to_adopt(view.run)));
   }
   std::vector<std::string> names;
   for (const HostId host : hosts_in(missing & first_hosts(listed.size())))
@@ -87,8 +87,8 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
   if (hosts > 0 && missing == 0) lacking = "some of its applications' files";
   throw RecordsMissing(
       fmt::format("run {} has no result here: the store lacks {}; if it was saved, restore the store of each "
-                  "host that took part",
-                  view.run, lacking));
+                  "host that took part, or {}",
+                  view.run, lacking, advice_to_adopt(view.run)));
 }
 
 Archive::Presence::Presence(Archive& archive, std::string run)
@@ -171,6 +171,14 @@ Listing Archive::commit(const std::string& run, const Revision& draft) {
 }
 
 void Archive::leave_to_hosts(const std::string& run) { store_.put({run, kLeftToHosts}, ""); }
+
+Listing Archive::adopt(const std::string& run) try {
+  return settle(run, false);
+} catch (const RecordsMissing&) {
+  RunView view = look_up(run, 0);
+  if (!view.has_revision() && !view.running) conclude_with_every_author(view, Author::kOperator);
+  return settle(run, false);
+}
 
 // Whether any first revision must have been written on a host that has answered.
 bool Archive::sees_every_author(const RunView& view) const {

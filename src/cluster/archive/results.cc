@@ -99,6 +99,10 @@ void StoreSight::widen(const StoreSight& other) {
   has_every_removal = has_every_removal || other.has_every_removal || unreached == 0;
 }
 
+std::string advice_to_adopt(const std::string& run) {
+  return fmt::format("if no more of it will turn up, `skein save {}` makes the draft its result", run);
+}
+
 std::string silence_of(const std::vector<std::string>& unreachable) {
   return fmt::format("{} did not answer", fmt::join(unreachable, ", "));
 }

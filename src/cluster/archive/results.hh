@@ -109,6 +109,9 @@ class Results {
   // As settle(), for the client that started the run, which may call it once. It alone can fix a result
   // without every host.
   virtual Listing conclude(const std::string& run) = 0;
+  // As settle(), on the operator's word that nothing more of the run will turn up. If it has no result though
+  // every host answers, its draft becomes that.
+  virtual Listing adopt(const std::string& run) = 0;
   // Gives `take` the object's bytes, in pieces.
   virtual void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) = 0;
   // The first `bytes` of a part, if this process can read them where they are stored.
@@ -123,6 +126,9 @@ class Results {
 
 // Names the revisions that may each be the run's result.
 std::string describe_dispute(const StoredRun& run);
+
+// For the end of a message that says that a run has no result.
+std::string advice_to_adopt(const std::string& run);
 
 // Such as "h1, h2 did not answer".
 std::string silence_of(const std::vector<std::string>& unreachable);

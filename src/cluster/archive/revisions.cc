@@ -42,6 +42,10 @@ HostSet hosts_with(std::string_view prefix, const Revision& revision) {
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartPrefix, name, bytes)
+// NOLINTNEXTLINE(modernize-avoid-c-arrays)
+NLOHMANN_JSON_SERIALIZE_ENUM(Author, {{Author::kHost, "host"},
+                                      {Author::kClient, "client"},
+                                      {Author::kOperator, "operator"}})
 
 std::string part_name(HostId host) { return fmt::format("{}{}", kPart, index_of(host)); }
 
@@ -96,7 +100,7 @@ std::string encode_revision(const Revision& revision) {
                       {"copies", revision.copies},
                       {"summary", revision.summary}};
   if (revision.absent != 0) json["absent"] = revision.absent;
-  if (revision.author) json["author"] = revision.author == Author::kClient ? "client" : "host";
+  if (revision.author) json["author"] = *revision.author;
   return json.dump(1);
 }
 
@@ -105,7 +109,7 @@ Revision decode_revision(std::string_view text) {
   const std::string id = fmt::format("{:012x}", XXH3_64bits(text.data(), text.size()) >> 16);
   const std::string saved_id = json.value("saved", "");
   std::optional<Author> author;
-  if (json.contains("author")) author = json["author"] == "client" ? Author::kClient : Author::kHost;
+  if (json.contains("author")) author = json["author"].get<Author>();
   return {.id = id,
           .number = json.at("number"),
           .parts = json.at("parts"),

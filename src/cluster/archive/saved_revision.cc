@@ -37,6 +37,7 @@ Claims unmarked_claims(std::span<const Revision> revisions) {
 // earlier release was there before.
 int weight_of(const Revision& claim) {
   if (claim.author == Author::kClient) return 3;
+  if (claim.author == Author::kOperator) return -1;
   if (!has_every_host(claim)) return 0;
   return claim.author ? 1 : 2;
 }

@@ -193,6 +193,9 @@ struct AskSettle {
   uint32_t least_hosts = 0;  // Decline, unless this many can be reached, this one included.
   bool or_draft = false;
 };
+struct AskAdopt {
+  std::string run;
+};
 struct AskKeepRevision {
   std::string run, revision;
 };
@@ -332,7 +335,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver, HandedOver, AskPassOn>;
+                 AskTakeOver, HandedOver, AskPassOn, AskAdopt>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

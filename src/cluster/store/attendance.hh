@@ -17,8 +17,9 @@ namespace skein {
 
 // Who may write a run's first revision on this host.
 enum class Author : uint8_t {
-  kClient,  // The client that started the run. A host that took part allows it from the run's end.
-  kHost,    // This host, which must then have every other host yield.
+  kClient,    // The client that started the run. A host that took part allows it from the run's end.
+  kHost,      // This host, which must then have every other host yield.
+  kOperator,  // By `skein save`, with this host's right. A result of either other author wins over it.
 };
 
 // A store's state in memory: the runs that its host has been in, who may write each run's first revision, and

@@ -9,9 +9,10 @@ namespace {
 
 void announce(const StoredRun& run, const Revision& revision) {
   fmt::print("{}", describe_summary(nlohmann::json::parse(revision.summary)));
-  const char* const outlook = run.standing == Standing::kDraft
-                                  ? "; this is a draft, and the result may differ"
-                                  : "; hosts copy it once they can";
+  const std::string outlook =
+      run.standing == Standing::kDraft
+          ? "; this is a draft, and the result may differ; " + advice_to_adopt(run.run)
+          : "; hosts copy it once they can";
   const bool share_disks = run.disks > 0 && run.disks < run.copies;
   const std::string disks =
       share_disks ? fmt::format(" on {} disk{}", run.disks, run.disks == 1 ? "" : "s") : "";

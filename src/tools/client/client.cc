@@ -140,6 +140,13 @@ StoredRun Client::settle(const std::string& run, bool or_draft) {
   refuse_unended(id);
 }
 
+StoredRun Client::adopt(const std::string& run) {
+  const std::string id = resolve(run, false);
+  StoredRun stored = contains(running_ids(), id) ? settle(id) : only_run_of(results().adopt(id));
+  if (directory_ && stored.saved) note_saved_run(directory_->cluster(), id);
+  return stored;
+}
+
 StoredRun Client::find(const std::string& run) {
   const std::string id = resolve(run, false);
   Listing listing = results().list_one(id);

@@ -46,6 +46,8 @@ class Client {
   // As settle(), once, for a run that this process started. If that turns out to be going on, it is followed
   // again.
   StoredRun conclude(const std::string& run, bool shows_progress = false);
+  // As settle(), but see Results::adopt.
+  StoredRun adopt(const std::string& run);
   // Saves a later revision of a settled run, whose `saved` and `copies` then speak of that one.
   void keep_revision(StoredRun& run, const std::string& revision);
   // Returns the id.

@@ -232,6 +232,11 @@ Listing ClusterResults::settle(const std::string& run, bool or_draft) {
   return listing;
 }
 
+Listing ClusterResults::adopt(const std::string& run) {
+  best_answer(hosts_, AskAdopt{run});
+  return settle(run, false);
+}
+
 Listing ClusterResults::keep_revision(const std::string& run, const std::string& revision) {
   return best_answer(hosts_, AskKeepRevision{run, revision});
 }

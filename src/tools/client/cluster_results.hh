@@ -26,6 +26,7 @@ class ClusterResults final : public Results {
   Listing list_one(const std::string& run) override;
   std::string last(const std::vector<std::string>& running, bool to_remove) override;
   Listing settle(const std::string& run, bool or_draft) override;
+  Listing adopt(const std::string& run) override;
   Listing keep_revision(const std::string& run, const std::string& revision) override;
   Listing conclude(const std::string& run) override;
   // Its two steps. The first gives the result if there is one, or else a draft, or no run before its end.

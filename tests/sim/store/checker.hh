@@ -37,6 +37,9 @@ class Checker {
 
   // Whether a mended cluster must give this run's result, saved.
   bool is_owed(const std::string& run);
+  bool has_scenario(const std::string& run) {
+    return !runs_[run].excused && copies_of("runs/" + run + "/scenario") > 0;
+  }
   bool is_gone(const std::string& run) { return runs_[run].removed.has_value(); }
 
  private:

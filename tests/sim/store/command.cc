@@ -108,6 +108,16 @@ std::optional<StoredRun> Command::fetch(const std::string& run, bool or_draft) {
   return stored;
 }
 
+std::optional<StoredRun> Command::save(const std::string& run) {
+  std::optional<StoredRun> stored;
+  attempt("save " + run, [&] {
+    ClusterResults results = connect();
+    stored = download(results, results.adopt(resolve(results, run, false)));
+    if (stored->usual().author == Author::kOperator) lab_.simulation.count("drafts adopted");
+  });
+  return stored;
+}
+
 bool Command::remove(const std::string& run) {
   return attempt("rm " + run, [&] {
     ClusterResults results = connect();

@@ -14,8 +14,9 @@ class Command {
 
   bool run(const std::string& id);
   std::optional<Listing> list();
-  // Both take "last" too.
+  // These take "last" too.
   std::optional<StoredRun> fetch(const std::string& run, bool or_draft);
+  std::optional<StoredRun> save(const std::string& run);
   bool remove(const std::string& run);
 
  private:

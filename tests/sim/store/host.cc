@@ -68,9 +68,9 @@ class LabHost {
 
   void answer(Socket& client, const ControlMessage& request) {
     const auto send = [&](const ControlMessage& message) { client.send(encode_message(message), kPatience); };
-    const bool may_write = std::holds_alternative<AskSettle>(request) ||
-                           std::holds_alternative<AskDraft>(request) ||
-                           std::holds_alternative<AskCommit>(request);
+    const bool may_write =
+        std::holds_alternative<AskSettle>(request) || std::holds_alternative<AskAdopt>(request) ||
+        std::holds_alternative<AskDraft>(request) || std::holds_alternative<AskCommit>(request);
     if (!may_write) Process::activity() = "reading";
     try {
       answer_about_results(archive_, request, send);

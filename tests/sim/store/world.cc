@@ -11,10 +11,12 @@ constexpr Nanos kStorm = 40s, kCalm = 90s;
 
 class StoreWorld {
  public:
-  explicit StoreWorld(Simulation& simulation)
+  // With an operator, runs are also deserted so that only `skein save` gives them a result.
+  StoreWorld(Simulation& simulation, bool has_operator)
       : simulation_(simulation),
         lab_(simulation, 1 + std::max(simulation.below(7), simulation.below(7))),
-        checker_(lab_) {}
+        checker_(lab_),
+        has_operator_(has_operator) {}
 
   void play() {
     simulation_.note("{} hosts", lab_.hosts());
@@ -31,6 +33,7 @@ class StoreWorld {
     if (simulation_.chance(0.5))
       simulation_.after(simulation_.between(3s, kStorm - 15s), [this] { take_turns(); });
     scatter(&StoreWorld::look, 4 + simulation_.below(12));
+    if (has_operator_) scatter(&StoreWorld::save, 4 + simulation_.below(12));
     scatter(&StoreWorld::remove, simulation_.below(3));
     simulation_.after(kStorm + 20s, [this] { mend(); });
     simulation_.after(kStorm + kCalm, [this] { lab_.new_process().spawn([this] { audit(); }); });
@@ -80,6 +83,20 @@ class StoreWorld {
       command.run(id);
     });
     last_runner_ = &lab_.processes.back();
+    if (has_operator_ && simulation_.chance(0.5))
+      simulation_.after(simulation_.between(0s, 3s), [this] { desert(); });
+  }
+
+  void desert() {
+    kill_client();
+    for (size_t host = 0; host < lab_.hosts(); ++host) stop(host, true);
+    harm_disk();
+    harm_disk();
+  }
+
+  // At any moment, even while hosts are out of reach or are writing the result themselves.
+  void save() {
+    command([run = any_run()](Command& command) { command.save(run); });
   }
 
   void look() {
@@ -247,8 +264,18 @@ class StoreWorld {
       simulation_.require(stored && stored->saved && stored->copies == std::min<size_t>(3, lab_.hosts()),
                           run + ": a mended cluster does not give it, with three copies");
     }
+    if (has_operator_ && listing) adopt_drafts(*listing, command());
     audited_ = true;
     simulation_.after(0s, [this] { end(); });
+  }
+
+  void adopt_drafts(const Listing& listing, Command command) {
+    for (const StoredRun& draft : listing.runs) {
+      if (draft.standing != Standing::kDraft || !checker_.has_scenario(draft.run)) continue;
+      const std::optional<StoredRun> stored = command.save(draft.run);
+      simulation_.require(stored && stored->saved && stored->copies == std::min<size_t>(3, lab_.hosts()),
+                          draft.run + ": its draft cannot be saved, with three copies");
+    }
   }
 
   void end() {
@@ -258,13 +285,15 @@ class StoreWorld {
   Simulation& simulation_;
   Lab lab_;
   Checker checker_;
+  const bool has_operator_;
   std::vector<Action> actions_;
   std::vector<std::string> runs_;
   Process* last_runner_ = nullptr;
   bool needs_scrub_ = false, audited_ = false;
 };
 
-const World kStore{"store", [](Simulation& simulation) { StoreWorld(simulation).play(); }};
+const World kStore{"store", [](Simulation& simulation) { StoreWorld(simulation, false).play(); }};
+const World kDrafts{"drafts", [](Simulation& simulation) { StoreWorld(simulation, true).play(); }};
 
 }  // namespace
 }  // namespace skein::sim

@@ -73,6 +73,27 @@ TEST_F(OneResultTest, AnAbsentPartIsNotTakenForALostHost) {
   EXPECT_THAT(settle().usual().summary, HasSubstr("\"valid\""));
 }
 
+TEST_F(OneResultTest, AnAdoptedDraftIsTheResultAndLateRecordsOnlyAddToIt) {
+  run_.end_all();
+  put_parts("fake", {0, 2});
+  EXPECT_THAT([&] { settle(); }, ThrowsMessage<NotSaved>(HasSubstr("`skein save fake`")));
+  const Revision draft = archive_.settle("fake", true).runs.at(0).usual();
+  const StoredRun adopted = archive_.adopt("fake").runs.at(0);
+  EXPECT_TRUE(adopted.saved);
+  EXPECT_EQ(adopted.usual().summary, draft.summary);
+  put_parts("fake", {1});
+  const StoredRun again = archive_.adopt("fake").runs.at(0);
+  EXPECT_EQ(again.usual().id, adopted.usual().id);
+  EXPECT_EQ(again.revision("latest").parts.size(), 3);
+}
+
+TEST_F(OneResultTest, AResultThatTurnsUpWinsOverAnAdoptedDraft) {
+  cut_off_last_host();
+  const Revision told = put_first({0, 1}, Author::kHost);
+  put_first({0, 1, 2}, Author::kOperator);
+  EXPECT_EQ(settle().usual().id, told.id);
+}
+
 TEST_F(OneResultTest, HostsThatDiedBeforeTheyStoredAnythingLeaveAnIncompleteResult) {
   put_parts("fake", {});
   store_.put({"fake", start_name({1, 2})}, {});
