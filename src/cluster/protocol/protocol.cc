@@ -59,6 +59,7 @@ inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }
 inline auto fields(AskKeepRevision& m) { return std::tie(m.run, m.revision); }
 inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
+inline auto fields(AskAdopt& m) { return std::tie(m.run); }
 inline auto fields(AskLeaveToHosts& m) { return std::tie(m.run); }
 inline auto fields(AskCommit& m) { return std::tie(m.run, m.draft); }
 inline auto fields(AskLast& m) { return std::tie(m.running, m.to_remove); }

@@ -85,7 +85,9 @@ class RunCommand final : public Command {
     } catch (const std::exception& error) {
       if (json_) print_json({{"run", id_}, {"saved", false}}, ExitStatus::kIncomplete);
       fmt::print(json_ ? stderr : stdout,
-                 "not saved: run {}; once its hosts are back, `skein fetch` gives what they kept\n", id_);
+                 "not saved: run {}; once its hosts are back, `skein fetch` gives what they kept, and "
+                 "`skein save` makes that its result\n",
+                 id_);
       if (const std::string unseen = client.unseen_hosts(); !unseen.empty())
         remark("skein: the run may be going on: {} did not answer\n", unseen);
       throw NotSaved(error.what());
