@@ -6,7 +6,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [A deserted run gets no result if a host that was down throughout is dropped](dropped-idle-host-leaves-run-unsaved.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [A packet that an endpoint's own rule routes elsewhere can be recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
@@ -15,7 +14,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
-- [A removed run can come back with a host that was out of the cluster](removed-run-returns-with-an-old-host.md)
 
 ## Limits of the design
 
@@ -519,3 +517,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A file that was renamed twice was sent to its mirrors again](file-renamed-twice-is-sent-again.md)
 - [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)
 - [skein advised a lower `--scale`, which changes real packets' answers](advised-scale-changes-the-answer.md)
+- [Containers with their own boot ids made one disk count as three](one-disk-counts-as-three.md)
+- [With a forced terminal, `cluster up` printed the hosts' private keys](forced-terminal-prints-hosts-keys.md)
+- [A deserted run got no result if a host that was down throughout was dropped](dropped-idle-host-leaves-run-unsaved.md)
+- [A removed run could come back with a host that had handed over](removed-run-returns-with-an-old-host.md)
