@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "apps/sandbox/unwatched.hh"
+#include "apps/sandbox/folder_rules.hh"
 #include "base/cores.hh"
 #include "base/work_watch.hh"
 #include "cluster/archive/results.hh"
@@ -80,7 +80,7 @@ struct RunPlan {
   std::optional<ReplayPlan> replay;  // Only with `offline`.
   uint64_t order = 0;                // As in RunStart.
   // If present, no other run sees what applications change in the working folder and the temporary folders.
-  std::optional<Unwatched> own_scratch;
+  std::optional<FolderRules> own_scratch;
   Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.
   std::vector<HostForm> forms;        // For each host, if they have rehearsed.
 };
