@@ -129,9 +129,7 @@ void Departures::send_until(RunTime time) {
     }
     cursor_.stand_at(cursor_.at(time - Nanos{1}));
     const RunTime since = std::max(std::chrono::floor<Nanos>(held.from), held.waiting.packet->time);
-    AccessLink link = link_at(held.waiting, since);
-    link.keep_deadline(held.deadline);
-    held.left -= link.capacity(held.from, time);
+    held.left -= link_at(held.waiting, since).capacity(held.from, time);
     held.from = time;
   }
 }
@@ -161,8 +159,8 @@ void Departures::time_again(RunTime now) {
       queue.busy_until = turn;
       std::optional<VainWait> wait{{held.time, held.booking}};
       if (!is_over) wait = held.was_timed_ahead ? link.end_of_wait(joined, turn) : std::nullopt;
-      // The link gives it up now.
-      if (has_had_turn && !wait) wait = {now, {Fate::kQueueFull}};
+      // An outage begins now, and the link gives it up.
+      if (has_had_turn && (!wait || wait->until < now)) wait = {now, {Fate::kQueueFull}};
       wait ? wait_in_vain(std::move(held), *wait) : end(held, Fate::kQueueFull);
       continue;
     }

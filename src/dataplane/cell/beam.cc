@@ -201,9 +201,7 @@ void Beam::begin_slot() {
     CellPackets lost{&context_.memory};
     for (auto next = member.sending.begin(); next != member.sending.end();) {
       const auto one = next++;
-      // Once it has had its turn, only the outages that begin in its first minute count from its joining.
-      const bool is_old = sends_what_it_begins_ && now_ - one->joined > kLongestQueueWait;
-      if (is_lost(*one, is_old ? now_ : one->joined)) lost.splice(lost.end(), member.sending, one);
+      if (is_lost(*one, one->joined)) lost.splice(lost.end(), member.sending, one);
     }
     for (const CellPacket& packet : lost) member.sending_bytes -= packet.bytes;
     member.queue.sift(is_lost, lost);

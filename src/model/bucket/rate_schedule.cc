@@ -120,7 +120,7 @@ std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arri
   unsent_ = 0;
   const TickTime must_leave_by = sends_what_it_begins_ ? Limiter::kForever : deadline_;
   while (stage.is_paused || from + stage.time_for(left) > stage.until) {
-    if (stage.is_paused && from <= deadline_ && stage.until > deadline_) {
+    if (stage.is_paused && stage.until > deadline_) {
       if (!sends_what_it_begins_ || from <= std::max(began_, arrival)) return std::nullopt;
       unsent_ = left;
       return busy_until = from;
@@ -167,14 +167,12 @@ TickTime RateSchedule::sent_by(TickTime from, double bytes, TickTime latest) {
 
 double RateSchedule::bytes_between(TickTime from, TickTime to, Capacity& sum) {
   if (sum.from != from || sum.to > to) sum = {from, from, 0};
-  for (Capacity so_far = sum;;) {
-    const Stage stage = stage_at(so_far.to);
+  for (;;) {
+    const Stage stage = stage_at(sum.to);
     const double bytes =
-        so_far.bytes + (stage.is_paused ? 0 : stage.bytes_in(std::min(to, stage.until) - so_far.to));
+        sum.bytes + (stage.is_paused ? 0 : stage.bytes_in(std::min(to, stage.until) - sum.to));
     if (to <= stage.until) return bytes;
-    so_far = {from, stage.until, bytes};
-    // A later packet may see pauses where this one does not.
-    if (stage.until <= deadline_) sum = so_far;
+    sum = {from, stage.until, bytes};
   }
 }
 

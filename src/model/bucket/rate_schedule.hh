@@ -91,7 +91,7 @@ class RateSchedule {
   void set_finely_timed() { is_finely_timed_ = true; }
   // The settings that held at a time before `now`, from the run's start on.
   virtual Stage past_stage_at(TickTime time) { return {at(time)}; }
-  // For a link whose pauses are not followed past this time, and might never end.
+  // For a link whose pauses might never end. They hold no packet past this time.
   void set_deadline(TickTime time) { deadline_ = time; }
   void set_sends_what_it_begins(bool does) { sends_what_it_begins_ = does; }
   // Where the last sum over this bucket's rates is kept, so that a long queue is not walked for each packet.

@@ -33,9 +33,10 @@ AccessLink::AccessLink(EpochCursor& cursor, uint32_t terminal, Direction directi
       direction_(direction),
       route_(route) {
   if (settings_.outages.holds() || (trace_ != nullptr && !trace_->rate_bps.empty())) set_finely_timed();
-  // Later outages are not followed, and they might never let a packet through.
+  // Outages might never let a packet through.
   if (settings_.outages.holds()) set_deadline(now + kLongestQueueWait);
   set_sends_what_it_begins(network_.scenario().waivers.follows(Rule::kBegunIsSent));
+  if (sends_what_it_begins()) sky_until_ += kLongestQueueWait;
 }
 
 // A packet that has waited in a Backlog is charged from its arrival, but meets the link as it is at its turn.
@@ -43,7 +44,7 @@ RateSchedule::Stage AccessLink::fine_stage_at(TickTime time) {
   const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
   const std::optional<Stage> traced = traced_stage_at(whole);
   Stage stage = traced ? *traced : untraced({at(time)}, whole);
-  if (!settings_.outages.holds() || (whole > deadline() && sends_what_it_begins())) return stage;
+  if (!settings_.outages.holds()) return stage;
   const Slot& slot = *sky_at(whole).slot;
   if (whole < slot.end) stage.until = std::min<TickTime>(stage.until, slot.end);
   if (const RunTime outage_end = slot.outage_end(terminal_); whole < outage_end) {

@@ -95,7 +95,7 @@ Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
 }
 
 bool LinkOutlook::is_replaced(RunTime slot_end, RunTime time) {
-  if (time < slot_end || has_outlasted_sky_) return false;
+  if (time < slot_end) return false;
   const uint32_t terminal = network_.terminal_of(std::max(from_, to_));
   return network_.epoch_start(sky_at(time).slot->linked_since[terminal]) >= slot_end;
 }

@@ -7,9 +7,9 @@
 namespace skein {
 
 // One bucket's future rates, and the end of its link, for a packet that enters it at `now`. Events are
-// followed to any time. Satellites' motion is followed for kLongestQueueWait and then frozen, which affects
-// only a packet that takes very long to send. An epoch that is not built yet is waited for: no answer depends
-// on how far the timeline has got.
+// followed to any time. Satellites' motion is followed for kLongestQueueWait, or on a terminal's link for
+// twice that, and then frozen, which affects only a packet that takes very long to send. An epoch that is not
+// built yet is waited for: no answer depends on how far the timeline has got.
 class LinkOutlook : public RateSchedule {
  public:
   // `to` is kNoNode for a satellite's own bucket. `present` is its limiter at `now`, or at an earlier time.
@@ -27,8 +27,7 @@ class LinkOutlook : public RateSchedule {
   // For a packet that is timed again: the sky is frozen where it was the first time, if that is still to
   // come.
   void set_joined(RunTime joined) {
-    sky_until_ = std::max(now_, joined + kLongestQueueWait);
-    has_outlasted_sky_ = sends_what_it_begins() && now_ > joined + kLongestQueueWait;
+    sky_until_ = std::max(now_, joined + (sky_until_ - now_));
     keep_deadline(joined + kLongestQueueWait);
   }
 
@@ -86,8 +85,6 @@ class LinkOutlook : public RateSchedule {
   RunTime now_, sky_until_ = now_ + kLongestQueueWait;
 
  private:
-  bool has_outlasted_sky_ = false;  // Then no handover has ended its link, or will.
-
   bool is_cut_off(RunTime slot_end, RunTime leaves) const;
   Limiter look_up(TickTime time) override { return limiter_at(time, std::chrono::floor<Nanos>(time)); }
   Limiter limiter_at(TickTime time, RunTime sky_time);

@@ -94,9 +94,7 @@ void LongQueue::send_first(EpochCursor& cursor, RunTime since) {
   Entry& first = entries_.front();
   if (first.turn >= now()) return;
   first.has_begun = !first.waits_in_vain;
-  AccessLink link{cursor, terminal_, direction_, since};
-  link.keep_deadline(first.enters + kLongestQueueWait);
-  link.skip_stages(first.turn, first_left_, now());
+  AccessLink{cursor, terminal_, direction_, since}.skip_stages(first.turn, first_left_, now());
 }
 
 void LongQueue::time_again(EpochCursor& cursor) {

@@ -610,16 +610,21 @@ class Model {
     }
     Bucket& bucket = up ? uplink_bucket(slot, terminal) : downlink_bucket(slot, terminal);
     const uint64_t key = key_of(event.packet.flow, to_ns(event.packet.born));
-    if (is_lost_in_outage(slot, terminal, direction, key, time) || sky_->is_cut(slot, event.node, next, time))
+    const RunTime lost = network_.scenario().waivers.follows(Rule::kLossTakesTerminalsQueues)
+                             ? lost_with_host(satellite, satellite, event.time)
+                             : kNever;
+    if (is_lost_in_outage(slot, terminal, direction, key, time) || lost <= time ||
+        sky_->is_cut(slot, event.node, next, time))
       return end(event, Fate::kNoLink);
-    pass_cut_packets(bucket, slot, event.node, next);
+    pass_cut_packets(bucket, slot, event.node, next, lost);
     const TickTime turn = bucket.busy_until;
     const reference::Rates rates = sky_->rates_of(event.node, next);
     const auto passed = bucket.pass(rates, time, bytes, bucket.passed_packets(time).first);
     if (!passed) return end(event, Fate::kQueueFull);
     const RunTime leaves = from_ticks(*passed);
-    if (const auto cut = sky_->cut_time(slot, event.node, next, leaves)) {
-      bucket.note_cut(rates, *cut, turn, bytes);
+    if (const RunTime cut = std::min(lost, sky_->cut_time(slot, event.node, next, leaves).value_or(kNever));
+        cut <= leaves) {
+      bucket.note_cut(rates, cut, turn, bytes);
       bucket.cut.back().bytes = std::round(bucket.cut.back().bytes);
       return end(event, Fate::kNoLink);
     }
@@ -637,9 +642,11 @@ class Model {
   }
 
   // A packet waits behind those that are to be cut only if it is cut with them.
-  void pass_cut_packets(Bucket& bucket, const Slot& slot, NodeId from, NodeId to) {
+  void pass_cut_packets(Bucket& bucket, const Slot& slot, NodeId from, NodeId to, RunTime lost = kNever) {
     if (!bucket.cut_at) return;
-    if (bucket.busy_until > *bucket.cut_at && sky_->is_cut(slot, from, to, *bucket.cut_at)) return;
+    if (bucket.busy_until > *bucket.cut_at &&
+        (lost <= *bucket.cut_at || sky_->is_cut(slot, from, to, *bucket.cut_at)))
+      return;
     bucket.busy_until = std::min<TickTime>(bucket.busy_until, *bucket.cut_at);
     bucket.cut_at.reset();
   }
