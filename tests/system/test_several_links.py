@@ -209,7 +209,7 @@ def test_a_program_that_takes_an_interface_down_gets_the_next_link_and_then_its_
     skein.wait_for_run_time(run, 0)
     ask = " ".join(PROBE) + " ask v"
     script = f"""ip link set dish down; {ask}; ip link set lte down; ip link set lte up; ip link set dish up
-        until [ $(ip route show table all | grep -c ^default) = 8 ]; do sleep 0.05; done
+        until [ $(ip route show table all proto static | grep -c ^default) = 8 ]; do sleep 0.05; done
         {ask}; ip -o route get 10.0.0.2 from 10.0.0.3 | grep -o 'dev [a-z]*'"""
     assert skein("exec", "a", "--", "sh", "-c", script).stdout.splitlines() == [
         "10.0.0.3",

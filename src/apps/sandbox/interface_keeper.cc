@@ -9,12 +9,15 @@
 #include <cstring>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/quiet_thread.hh"
 #include "apps/sandbox/raw_netlink.hh"
+#include "apps/sandbox/route_copies.hh"
 #include "apps/sandbox/segmentation.hh"
+#include "apps/sandbox/source_routes.hh"
 
 namespace skein {
 namespace {
@@ -61,7 +64,7 @@ void give_id_to(const Station& device) {
 // As the calling thread's namespace knows it.
 uint32_t namespace_id_of(const Station& station) {
   const std::string answer = raw_netlink::ask(
-      NETLINK_ROUTE, raw_netlink::request(RTM_GETNSID, 0, request_about(station)), "watch a LAN");
+      NETLINK_ROUTE, raw_netlink::request(RTM_GETNSID, 0, request_about(station)), "watch an endpoint");
   uint32_t id = 0;
   raw_netlink::find(std::string_view{answer}.substr(sizeof(uint32_t)), NETNSA_NSID)
       .copy(reinterpret_cast<char*>(&id), sizeof id);
@@ -101,24 +104,61 @@ struct KnownInterface {
   }
 };
 
-// `catch_up` is called when some has been lost, after the rest: the kernel reports only the first loss until
-// the socket has been emptied.
-template <typename Hear, typename CatchUp>
-[[noreturn]] void follow_news(const FileDescriptor& news, Hear hear, CatchUp catch_up) {
+// `settle` is called whenever the socket has been emptied, and is told whether some news was lost. The kernel
+// reports only the first loss until then.
+template <typename Hear, typename Settle>
+[[noreturn]] void follow_news(const FileDescriptor& news, Hear hear, Settle settle) {
   std::vector<nlmsghdr> buffer(4096);
-  for (bool has_missed_some = false;;) {
+  for (bool has_missed_some = false, is_settled = true;;) {
     iovec room{buffer.data(), buffer.size() * sizeof(nlmsghdr)};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
     msghdr received{
         .msg_iov = &room, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
-    const ssize_t bytes = recvmsg(news.get(), &received, has_missed_some ? MSG_DONTWAIT : 0);
+    const ssize_t bytes = recvmsg(news.get(), &received, is_settled ? 0 : MSG_DONTWAIT);
     if (bytes < 0 && errno == ENOBUFS) has_missed_some = true;
-    if (bytes < 0 && errno == EAGAIN && std::exchange(has_missed_some, false)) catch_up();
+    is_settled = bytes < 0 && errno == EAGAIN;
+    if (is_settled) settle(std::exchange(has_missed_some, false));
     auto left = static_cast<int>(bytes);
-    for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
-      if (next->nlmsg_type == RTM_NEWLINK) hear(next, namespace_id_in(received));
-    }
+    for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left))
+      hear(next, namespace_id_in(received));
   }
+}
+
+// `catch_up` is called after a loss.
+template <typename Hear, typename CatchUp>
+[[noreturn]] void follow_links(const FileDescriptor& news, Hear hear, CatchUp catch_up) {
+  follow_news(
+      news,
+      [&](nlmsghdr* message, uint32_t namespace_id) {
+        if (message->nlmsg_type == RTM_NEWLINK) hear(message, namespace_id);
+      },
+      [&](bool has_missed_some) {
+        if (has_missed_some) catch_up();
+      });
+}
+
+// It has a thread and a socket of its own, so that no repair of an interface delays a copy.
+void keep_copies_of_routes(const std::vector<Station>& stations) {
+  std::multimap<uint32_t, const Station*> links;  // By their namespace's id.
+  for (const Station& station : stations) {
+    if (station.has_siblings) links.emplace(namespace_id_of(station), &station);
+  }
+  if (links.empty()) return;
+  start_quiet_thread([links, news = listen_for_route_changes()] {
+    std::set<uint32_t> changed;
+    const auto hear = [&](nlmsghdr* message, uint32_t namespace_id) {
+      if (static_cast<const rtmsg*>(nlmsg_data(message))->rtm_table == RT_TABLE_MAIN)
+        changed.insert(namespace_id);
+    };
+    follow_news(news, hear, [&](bool has_missed_some) {
+      for (const auto& [namespace_id, each] : links) {
+        const Station& link = *each;
+        if (has_missed_some || changed.contains(namespace_id))
+          mend(link, [&] { copy_routes_to_link(link.interface, table_of_link(link.rank)); });
+      }
+      changed.clear();
+    });
+  });
 }
 
 class InterfaceKeeper {
@@ -136,7 +176,7 @@ class InterfaceKeeper {
   }
 
   void operator()() {
-    follow_news(news_, std::bind_front(&InterfaceKeeper::hear, this), [this] { catch_up(); });
+    follow_links(news_, std::bind_front(&InterfaceKeeper::hear, this), [this] { catch_up(); });
   }
 
  private:
@@ -227,7 +267,10 @@ class InterfaceKeeper {
 
 }  // namespace
 
-void keep_interfaces(const std::vector<Station>& stations) { start_quiet_thread(InterfaceKeeper{stations}); }
+void keep_interfaces(const std::vector<Station>& stations) {
+  keep_copies_of_routes(stations);
+  start_quiet_thread(InterfaceKeeper{stations});
+}
 
 void keep_on_lan(int interface, LanPlace place) {
   FileDescriptor news = listen_for_own_link_changes();
@@ -241,7 +284,7 @@ void keep_on_lan(int interface, LanPlace place) {
       if (static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_index == interface)
         restore(known.update(message));
     };
-    follow_news(news, hear, [&] {
+    follow_links(news, hear, [&] {
       known = {false, false};
       restore({.ipv4 = true, .ipv6 = true});
     });

@@ -19,17 +19,25 @@ FileDescriptor listen_to_groups(uint32_t groups) {
   return news;
 }
 
-}  // namespace
-
-FileDescriptor listen_for_own_link_changes() { return listen_to_groups(RTMGRP_LINK); }
-
 // The hub knows every station's namespace by its veth, so one socket hears of them all.
-FileDescriptor listen_for_link_changes() {
-  FileDescriptor news = listen_to_groups(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR);
+FileDescriptor listen_to_stations(uint32_t groups) {
+  FileDescriptor news = listen_to_groups(groups);
   const int on = 1;
   check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on),
              "watch the endpoints' interfaces");
   return news;
+}
+
+}  // namespace
+
+FileDescriptor listen_for_own_link_changes() { return listen_to_groups(RTMGRP_LINK); }
+
+FileDescriptor listen_for_link_changes() {
+  return listen_to_stations(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR);
+}
+
+FileDescriptor listen_for_route_changes() {
+  return listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
 }
 
 // Changes are rare, so any message counts for every station, and so does the loss of some to a full socket.

@@ -11,6 +11,8 @@ namespace skein {
 FileDescriptor listen_for_own_link_changes();
 // The same for any station's, and for their addresses. Call it in the hub.
 FileDescriptor listen_for_link_changes();
+// The same for their routes.
+FileDescriptor listen_for_route_changes();
 
 // Tells whether what was learned of the stations' interfaces still holds. The kernel posts a change before
 // the call that makes it returns, and whoever asks reads the socket itself, so this is never behind the

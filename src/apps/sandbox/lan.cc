@@ -115,6 +115,9 @@ void join_lan(int interface, LanPlace place, InterfaceParts parts) {
     netlink.add_address(interface, address);
     netlink.expect_neighbour(interface, next_hop);
     hold_for_neighbours(interface, is_ipv6(address), kBytesAwaitingNeighbour);
+    // A device has no other network. A longer prefix would overrule what its programs do to the default
+    // route.
+    if (place.number < LanPlace::kFirstAttached) return netlink.add_route(interface, next_hop, {});
     netlink.add_route(interface, next_hop, {.prefix = run_prefix, .rank = rank});
     netlink.add_route(interface, next_hop, {.rank = kLastResort + rank});
   };

@@ -1,5 +1,6 @@
 #include "apps/sandbox/netlink.hh"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
@@ -73,6 +74,21 @@ auto neighbour_at(int interface, const std::string& address) {
   rtnl_neigh_set_ifindex(neighbour.get(), interface);
   check(rtnl_neigh_set_dst(neighbour.get(), parse_address(address).get()), "set the neighbour " + address);
   return neighbour;
+}
+
+auto route_by(int interface, int family, const KernelRoute& spec) {
+  constexpr uint32_t kUsualIpv6Metric = 1024;
+  const auto& [prefix, source, rank, table] = spec;
+  auto route = own(rtnl_route_alloc(), rtnl_route_put);
+  rtnl_route_set_table(route.get(), table.value_or(RT_TABLE_MAIN));
+  if (rank != 0) rtnl_route_set_priority(route.get(), kUsualIpv6Metric + rank);
+  check(rtnl_route_set_dst(route.get(), parse_address(prefix, family).get()), "set the route to " + prefix);
+  if (!source.empty())
+    check(rtnl_route_set_pref_src(route.get(), parse_address(source).get()), "set the source " + source);
+  auto hop = own(rtnl_route_nh_alloc(), rtnl_route_nh_free);
+  rtnl_route_nh_set_ifindex(hop.get(), interface);
+  rtnl_route_add_nexthop(route.get(), hop.release());
+  return route;
 }
 
 std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
@@ -233,27 +249,29 @@ void Netlink::add_address(int interface, const std::string& address) {
   const auto assignment = own(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(assignment.get(), interface);
   rtnl_addr_set_flags(assignment.get(), IFA_F_NODAD);
-  check(rtnl_addr_set_local(assignment.get(), parse_address(address).get()), "set the address " + address);
+  const auto local = parse_address(address);
+  check(rtnl_addr_set_local(assignment.get(), local.get()), "set the address " + address);
+  if (const unsigned length = nl_addr_get_prefixlen(local.get()); !is_ipv6(address) && length < 31) {
+    const uint32_t all =
+        *static_cast<const uint32_t*>(nl_addr_get_binary_addr(local.get())) | htonl(~0U >> length);
+    const auto broadcast = own(nl_addr_build(AF_INET, &all, sizeof all), nl_addr_put);
+    check(rtnl_addr_set_broadcast(assignment.get(), broadcast.get()),
+          "set the broadcast address of " + address);
+  }
   check_added(rtnl_addr_add(socket_.get(), assignment.get(), NLM_F_EXCL), "add the address " + address);
 }
 
 void Netlink::add_route(int interface, const std::string& next_hop, const KernelRoute& spec) {
-  constexpr uint32_t kUsualIpv6Metric = 1024;
-  const auto& [prefix, source, rank, table] = spec;
   const auto gateway = parse_address(next_hop);
-  const auto route = own(rtnl_route_alloc(), rtnl_route_put);
-  rtnl_route_set_table(route.get(), table.value_or(RT_TABLE_MAIN));
-  if (rank != 0) rtnl_route_set_priority(route.get(), kUsualIpv6Metric + rank);
-  check(rtnl_route_set_dst(route.get(), parse_address(prefix, nl_addr_get_family(gateway.get())).get()),
-        "set the route to " + prefix);
-  if (!source.empty())
-    check(rtnl_route_set_pref_src(route.get(), parse_address(source).get()), "set the source " + source);
-  auto hop = own(rtnl_route_nh_alloc(), rtnl_route_nh_free);
-  rtnl_route_nh_set_ifindex(hop.get(), interface);
-  rtnl_route_nh_set_gateway(hop.get(), gateway.get());
-  rtnl_route_add_nexthop(route.get(), hop.release());
+  const auto route = route_by(interface, nl_addr_get_family(gateway.get()), spec);
+  rtnl_route_nh_set_gateway(rtnl_route_nexthop_n(route.get(), 0), gateway.get());
   rtnl_route_set_flags(route.get(), RTNH_F_ONLINK);
   check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route through " + next_hop);
+}
+
+void Netlink::add_direct_route(int interface, const std::string& address, uint32_t rank) {
+  const auto route = route_by(interface, AF_UNSPEC, {.prefix = address, .rank = rank});
+  check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route to " + address);
 }
 
 void Netlink::add_dead_end(const std::string& prefix) {

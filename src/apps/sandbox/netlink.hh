@@ -66,8 +66,11 @@ class Netlink {
   std::optional<InterfaceReport> report_on(int interface);
   // That of a veth's other end, in any namespace. Nothing if it has none, or the kernel will not say.
   std::optional<uint32_t> mtu_of_peer(int interface);
+  // With the broadcast address of its IPv4 subnet, if it has one.
   void add_address(int interface, const std::string& address);
   void add_route(int interface, const std::string& next_hop, const KernelRoute& spec);
+  // To an address that is on the interface's own segment. `rank` is as in KernelRoute.
+  void add_direct_route(int interface, const std::string& address, uint32_t rank);
   // Makes the prefix unreachable while it has no other route.
   void add_dead_end(const std::string& prefix);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.

@@ -13,8 +13,6 @@
 namespace skein {
 namespace {
 
-constexpr uint32_t kListenersMark = 0x736b'6e00;
-
 struct RoutingRule {
   std::string from, to;  // Prefixes or addresses. Empty for any.
   uint32_t table = RT_TABLE_MAIN;

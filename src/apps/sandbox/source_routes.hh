@@ -6,8 +6,9 @@
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
 
-// The routing rules of an endpoint with several links. Each link has a table of its own, and a default route
-// in the main one, which programs may read and change. In order:
+// The routing rules of an endpoint with several links. Programs read and change the main table, where each
+// link has a default route. A link's own table has copies of the main one's routes by that link
+// (route_copies.hh), and a plain default route as a last resort. In order:
 //
 //   fwmark LISTENER lookup main          See listen_for_path_mtus().
 //   from ADDRESS to LAN lookup main
@@ -16,6 +17,8 @@
 //   lookup main suppress_prefixlength 0
 //   oif INTERFACE lookup LINK
 namespace skein {
+
+inline constexpr uint32_t kListenersMark = 0x736b'6e00;
 
 constexpr uint32_t table_of_link(uint32_t rank) { return 1000 + rank; }
 

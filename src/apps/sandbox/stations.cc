@@ -28,6 +28,7 @@ namespace skein {
 namespace {
 
 constexpr int kLoopbackInterface = 1;  // In every namespace.
+constexpr uint32_t kLastRank = 1U << 31;
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
 // About half of the work is under a lock of the whole machine, so more threads would only wait for it.
@@ -205,8 +206,11 @@ void configure_interface(const Station& station, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
+    // A route that a program adds can name the next hop only if another leads to it. IPv6's is link-local.
+    if (!is_ipv6(address)) netlink.add_direct_route(station.interface, next_hop, station.rank);
     if (station.has_siblings)
-      netlink.add_route(station.interface, next_hop, {.table = table_of_link(station.rank)});
+      netlink.add_route(station.interface, next_hop,
+                        {.rank = kLastRank, .table = table_of_link(station.rank)});
     netlink.add_route(station.interface, next_hop, {.rank = station.rank});
     for (const StationAlias& alias : station.aliases) {
       if (is_ipv6(alias.address) != is_ipv6(address)) continue;
