@@ -23,7 +23,7 @@ Catching up now empties every learned entry. It also comes later. The kernel rep
 
 **What failed.** At first a device that came up late in a round put the gate back on its short path. The round failed unseen, the next packet's question was answered at once, and 300 discarded packets took that answer for theirs. A stream under random downs and ups, compared with what sockets got, showed it. The gate now stays on the long path while a search is open, and tells rounds apart by the kernel's count of questions.
 
-An independent check found two more faults of the first form. Packets for [a port that the endpoint forwards](forwarded-port-received-but-no-route.md) shared the fate of a search that another packet had caused, so connection tracking is now asked about each flow, on every LAN. A policy route or a wildcard proxy for only some ports of an address that nobody has is [still not followed](policy-routed-packet-shares-a-failed-search.md). And each packet cost up to four questions while a member was down, which put 40,000 a second 2 s late. The gate now remembers what it has learned of each address, until there is news or for a second.
+An independent check found two more faults of the first form. Packets for [a port that the endpoint forwards](forwarded-port-received-but-no-route.md) shared the fate of a search that another packet had caused, so connection tracking is now asked about each flow, on every LAN. A policy route or a wildcard proxy for only some ports of an address that nobody has was [followed only later](policy-routed-packet-shares-a-failed-search.md). And each packet cost up to four questions while a member was down, which put 40,000 a second 2 s late. The gate now remembers what it has learned of each address, until there is news or for a second.
 
 | weighed, and not built | |
 |---|---|

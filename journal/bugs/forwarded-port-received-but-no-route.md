@@ -6,6 +6,6 @@
 
 **Cause.** Every packet for the address shared the outcome of the search that the ping had caused.
 
-**Fix.** Connection tracking is asked whether each flow was translated. [Policy routes remain](policy-routed-packet-shares-a-failed-search.md).
+**Fix.** Connection tracking is asked whether each flow was translated. [Policy routes came later](policy-routed-packet-shares-a-failed-search.md).
 
 **Test.** `test_a_forwarded_port_is_delivered_while_the_endpoint_asks_for_its_address`.

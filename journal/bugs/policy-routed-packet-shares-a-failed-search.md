@@ -1,13 +1,21 @@
-# A packet that an endpoint's own rule routes elsewhere can be recorded as dropped
+# A packet that an endpoint's own rule routes elsewhere was recorded as dropped
 
 **Found by** a model, as what [its fix for LANs](delivered-to-nobody-on-a-lan.md) left. That fix caused it.
 
 **How it showed.** An `ip rule` sent one port of 10.16.0.77, which nobody had, to a device. After a datagram for another port, one for this port was `no_route`, though it went to the device.
 
-**Cause.** Every packet for an address shares the outcome of the endpoint's search for it. skein asks for the route by the address alone. It also asks for sockets at that very address, and for translated connections, so a wildcard `TPROXY` for some ports should show the same.
+**Cause.** Every packet for an address shared the outcome of the endpoint's search for it. skein asked for the route by the address alone, and did not look at the interface that it led to. A packet that a rule led past a device that was down was even refused.
 
-**Fix.** None yet, and none was built. The route could be asked for with the packet's source, ports and incoming interface, once for each flow. A rule that goes by a firewall's mark would still be missed.
+**Fix.** The gate asks for each flow's route, with its source, protocol, ports, DSCP and incoming link. What it knows of neighbours is kept by next hop. An answer holds for a second, or for 1 ms if it may end in a loss.
 
-The fix that caused it stays. Without it, every packet for such an address was `delivered`, with no rule needed.
+No question tells what mark a firewall will give a packet, as for `TPROXY`. So before a loss the gate asks again with each mark that a rule names. If one leads another way, the packet is handed over and is `delivered`, like any other that the endpoint deals with itself.
+An unmarked packet for the same address is then `delivered` too, though nobody on the LAN may get it.
 
-**Test.** `tests/open_bugs/test_own_routes_on_a_lan.py`.
+| weighed, and not built | |
+|---|---|
+| Taking the kernel's "host unreachable" as each packet's verdict | It sends none for later fragments or ICMP errors, and a firewall may stop it |
+| An nftables rule that notes each flow's next hop | Every packet would pay, and `nft flush ruleset` would remove it |
+
+**Cost.** One netlink request for each flow and second, where it was one for each address. While every member is up, packets for devices still cost none, so one that a rule sends from a device's address to nobody is `delivered`.
+
+**Test.** The last three in `tests/system/test_own_routes.py`.

@@ -53,18 +53,16 @@ std::optional<std::string> ask_through(int socket, std::string_view requests) {
   return answer.substr(sizeof(nlmsghdr), static_cast<size_t>(bytes) - sizeof(nlmsghdr));
 }
 
-std::vector<std::string> list_through(int socket, uint16_t type, std::string_view body) {
-  constexpr std::string_view kAttempt = "ask the kernel for a list";
+std::optional<std::vector<std::string>> list_through(int socket, uint16_t type, std::string_view body) {
   const std::string question = request(type, NLM_F_DUMP, body);
-  check_call(send(socket, question.data(), question.size(), 0), kAttempt);
+  if (send(socket, question.data(), question.size(), 0) < 0) return std::nullopt;
   std::vector<std::string> bodies;
   for (std::vector<nlmsghdr> part(2048);;) {
-    auto left =
-        static_cast<int>(check_call(recv(socket, part.data(), part.size() * sizeof part[0], 0), kAttempt));
+    auto left = static_cast<int>(recv(socket, part.data(), part.size() * sizeof(nlmsghdr), 0));
+    if (left < 0) return std::nullopt;
     for (nlmsghdr* next = part.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
       if (next->nlmsg_type == NLMSG_DONE || next->nlmsg_type == NLMSG_ERROR) {
-        errno = -*static_cast<const int*>(nlmsg_data(next));
-        if (errno != 0) throw_system_error(kAttempt);
+        if (*static_cast<const int*>(nlmsg_data(next)) != 0) return std::nullopt;
         return bodies;
       }
       bodies.emplace_back(static_cast<const char*>(nlmsg_data(next)), nlmsg_datalen(next));

@@ -29,8 +29,8 @@ std::string request(uint16_t type, uint16_t flags, std::string_view body);
 std::string ask(int protocol, std::string_view requests, std::string_view attempt);
 // The same through a socket of any namespace. A failure gives nothing, and sets errno.
 std::optional<std::string> ask_through(int socket, std::string_view requests);
-// Asks for all objects of a kind, and returns the body of each. Throws std::system_error.
-std::vector<std::string> list_through(int socket, uint16_t type, std::string_view body);
+// Asks for all objects of a kind, and returns the body of each. A failure gives nothing.
+std::optional<std::vector<std::string>> list_through(int socket, uint16_t type, std::string_view body);
 
 // Its payload, or an empty one.
 std::string_view find(std::string_view attributes, uint16_t type);

@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <map>
+#include <stdexcept>
 
 #include "apps/sandbox/raw_netlink.hh"
 #include "base/file_descriptor.hh"
@@ -60,12 +61,15 @@ void note_copy(Copies& copies, rtmsg header, std::string_view attributes, int in
 void copy_routes_to_link(int interface, uint32_t table) {
   constexpr std::string_view kAttempt = "list an endpoint's routes";
   const FileDescriptor kernel{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
+  const auto routes = raw_netlink::list_through(kernel.get(), RTM_GETROUTE, bytes_of(rtmsg{}));
+  if (!routes) throw std::runtime_error(std::string{kAttempt});
   Copies wanted, present;
-  for (const std::string& route : raw_netlink::list_through(kernel.get(), RTM_GETROUTE, bytes_of(rtmsg{}))) {
+  for (const std::string& route : *routes) {
     rtmsg header{};
     std::memcpy(&header, route.data(), sizeof header);
     const std::string_view attributes = std::string_view{route}.substr(sizeof header);
-    if (header.rtm_type != RTN_UNICAST || (header.rtm_flags & RTM_F_CLONED) != 0) continue;
+    const bool is_ip = header.rtm_family == AF_INET || header.rtm_family == AF_INET6;
+    if (!is_ip || header.rtm_type != RTN_UNICAST || (header.rtm_flags & RTM_F_CLONED) != 0) continue;
     if (header.rtm_table == RT_TABLE_MAIN) {
       note_copy(wanted, header, attributes, interface);
     } else if (header.rtm_protocol == kProtocolOfCopies &&

@@ -1,6 +1,7 @@
 #include "apps/sandbox/sandbox.hh"
 
 #include <fcntl.h>
+#include <linux/fib_rules.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -246,6 +247,12 @@ std::string Sandbox::ask_of_routes(uint32_t station, std::optional<size_t> devic
   const Probe& probe = device ? routers_[station].devices[*device] : probes_[station];
   const std::lock_guard lock{asking_};
   return raw_netlink::ask_through(probe.socket.get(), request).value_or("");
+}
+
+std::vector<std::string> Sandbox::list_rules(uint32_t station, uint8_t family) const {
+  const std::lock_guard lock{asking_};
+  return raw_netlink::list_through(probes_[station].socket.get(), RTM_GETRULE, bytes_of(fib_rule_hdr{family}))
+      .value_or(std::vector<std::string>{});
 }
 
 std::string Sandbox::ask_router(const FileDescriptor& socket, std::string_view request) const {

@@ -75,6 +75,7 @@ class Sandbox {
   // Any thread may call the rest.
   // The station of the same endpoint's first link.
   uint32_t first_link_of(uint32_t station) const { return probes_[station].first_link; }
+  int number_of_interface(uint32_t station) const { return probes_[station].interface; }
   // Whether it has devices, or has had a cable.
   bool has_lan(uint32_t station) const noexcept {
     return count_devices(station) > 0 || cables_laid_[station] > 0;
@@ -108,6 +109,8 @@ class Sandbox {
   std::string ask_of_connections(uint32_t station, std::string_view request) const;
   // The same of NETLINK_ROUTE, from its own kernel or from a device's.
   std::string ask_of_routes(uint32_t station, std::optional<size_t> device, std::string_view request) const;
+  // The bodies of its own kernel's routing rules of that family.
+  std::vector<std::string> list_rules(uint32_t station, uint8_t family) const;
   // What is said of an interface after this holds until this gives another number.
   uint64_t interfaces_version() const noexcept { return interface_news_->version(); }
   // Whether stations take packets in on cores of their own, and so some time after they are sent.

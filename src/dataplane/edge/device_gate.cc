@@ -5,6 +5,12 @@
 #include "dataplane/access/addresses.hh"
 
 namespace skein {
+namespace {
+
+// There is no news of rules, sockets or connections. So only a burst shares an answer that ends in a loss.
+constexpr Nanos kLengthOfBurst = std::chrono::milliseconds{1};
+
+}  // namespace
 
 void DeviceGate::look_at_members() {
   has_nat_ = sandbox_.has_nat(station_);
@@ -44,6 +50,7 @@ void DeviceGate::forget_old_answers(RunTime now) {
   if (now < found_until_) return;
   found_until_ = now + kAskEvery;
   prospects_.clear();
+  routes_.clear();
   std::erase_if(searches_, [&](const auto& each) {
     each.second->look(now);
     return each.second->is_over();
@@ -73,7 +80,7 @@ size_t DeviceGate::mtu_at(uint32_t place) const {
 }
 
 bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
-  return route_to(sandbox_, station_, place - LanPlace::kFirstDevice, address).kind == RouteTaken::kOwn;
+  return is_address_of_device(sandbox_, station_, place - LanPlace::kFirstDevice, address);
 }
 
 // Whether the member that last answered for the address would not do so now. A device may also answer for one
@@ -83,15 +90,18 @@ bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
          (is_device(place) && !searches_.contains(receiver.key()) && !device_holds(place, receiver.address));
 }
 
-// There is no news of sockets or connections, so only a burst shares an answer.
-bool DeviceGate::is_flow_intercepted(const IpSummary& ip, std::string_view packet, RunTime now) {
-  constexpr Nanos kAskEvery = std::chrono::milliseconds{1};
+// `routed` is the packet as a NAT leaves it.
+bool DeviceGate::may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet,
+                                  RunTime now) {
   if (now >= intercepted_until_) {
     intercepted_.clear();
-    intercepted_until_ = now + kAskEvery;
+    intercepted_until_ = now + kLengthOfBurst;
   }
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
-  if (is_new) known->second = is_intercepted(sandbox_, station_, ip, packet);
+  if (is_new) {
+    known->second = (is_for_lan(packet) && is_intercepted(sandbox_, station_, ip, packet)) ||
+                    is_routed_by_mark(sandbox_, link_, routed);
+  }
   return known->second;
 }
 
@@ -99,15 +109,24 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   forget_old_answers(now);
   const std::optional<IpSummary> ip = summarise(packet);
   if (!ip) return {};
-  const bool names_device = is_for_lan(packet);
-  const IpAddress address = names_device ? ip->destination : receiver_behind_nat(*ip, packet);
-  const std::optional<LanPlace> place = lan_place_at(address);
-  if (!place) return {};
+  IpSummary routed = *ip;
+  if (!is_for_lan(packet)) routed.destination = receiver_behind_nat(*ip, packet);
+  if (!lan_place_at(routed.destination)) return {};
+  const auto dscp = static_cast<char>(ip->traffic_class >> 2);
+  FlowsRoute& known = routes_[flow_of(routed, packet) + dscp];
+  if (known.is_doubted && now >= known.asked + kLengthOfBurst)
+    known = {route_of(sandbox_, link_, routed), now};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
-  Verdict verdict = judge_by_prospect({address, place->number}, bytes, now);
-  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
-  return names_device && is_flow_intercepted(*ip, packet, now) ? Verdict{} : verdict;
+  Verdict verdict = judge_by_route(known.route, bytes, now);
+  known.is_doubted = verdict.refusal != Detail::kNone || verdict.search;
+  return known.is_doubted && !may_go_elsewhere(*ip, routed, packet, now) ? verdict : Verdict{};
+}
+
+DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t bytes, RunTime now) {
+  if (!route.exists && !bridge_.is_up) return {Detail::kEth0Down};
+  const std::optional<LanPlace> next = route.on_lan ? lan_place_at(*route.on_lan) : std::nullopt;
+  return next ? judge_by_prospect({*route.on_lan, next->number}, bytes, now) : Verdict{};
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now) {
@@ -115,7 +134,7 @@ DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size
   Prospect& prospect = known->second;
   Neighbour entry = prospect.sought ? look_for(*prospect.sought, now) : Neighbour{};
   if (is_new || entry.state == Neighbour::kAnswered) {
-    prospect = prospect_by_route(receiver, now);
+    prospect = prospect_by_neighbours(receiver, now);
     if (prospect.sought) entry = look_for(*prospect.sought, now);
   }
   if (prospect.mtu == 0) return {Detail::kEth0Down};
@@ -135,14 +154,6 @@ Neighbour DeviceGate::look_for(const Receiver& receiver, RunTime now) {
   if (const auto open = searches_.find(receiver.key()); open != searches_.end())
     open->second->hear(entry, now);
   return entry;
-}
-
-DeviceGate::Prospect DeviceGate::prospect_by_route(const Receiver& receiver, RunTime now) {
-  const RouteTaken route = route_to(sandbox_, station_, {}, receiver.address);
-  if (route.kind == RouteTaken::kNone && !bridge_.is_up) return {};
-  const std::optional<LanPlace> next = lan_place_at(route.next_hop);
-  if (route.kind == RouteTaken::kOwn || !next) return {SIZE_MAX};
-  return prospect_by_neighbours({route.next_hop, next->number}, now);
 }
 
 DeviceGate::Prospect DeviceGate::prospect_by_neighbours(const Receiver& receiver, RunTime now) {

@@ -21,8 +21,9 @@ class DeviceGate {
     std::shared_ptr<NeighbourSearch> search;
   };
 
-  // `station` is that of the endpoint's first link.
-  DeviceGate(const Sandbox& sandbox, uint32_t station) : sandbox_(sandbox), station_(station) {}
+  // For the packets that come by the link with that station.
+  DeviceGate(const Sandbox& sandbox, uint32_t link)
+      : sandbox_(sandbox), link_(link), station_(sandbox.first_link_of(link)) {}
 
   Verdict judge(std::string_view packet, uint64_t interfaces_version, RunTime now) {
     if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
@@ -54,6 +55,12 @@ class DeviceGate {
     Detail if_unanswered = Detail::kNone;
   };
 
+  struct FlowsRoute {
+    RouteTaken route;
+    RunTime asked = RunTime::min();
+    bool is_doubted = true;  // Unless its last packet was sure to arrive.
+  };
+
   bool is_device(uint32_t place) const {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
@@ -67,16 +74,16 @@ class DeviceGate {
   size_t mtu_at(uint32_t place) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
-  bool is_flow_intercepted(const IpSummary& ip, std::string_view packet, RunTime now);
+  bool may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet, RunTime now);
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
+  Verdict judge_by_route(const RouteTaken& route, size_t bytes, RunTime now);
   Verdict judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now);
   Neighbour look_for(const Receiver& receiver, RunTime now);
-  Prospect prospect_by_route(const Receiver& receiver, RunTime now);
   Prospect prospect_by_neighbours(const Receiver& receiver, RunTime now);
   Prospect prospect_of_unfound(const Receiver& receiver) const;
 
   const Sandbox& sandbox_;
-  const uint32_t station_;
+  const uint32_t link_, station_;  // The second is that of the endpoint's first link.
   std::optional<uint64_t> asked_in_;
   size_t fits_all_ = 0;  // Bytes.
   size_t fits_some_cable_ = 0;
@@ -86,7 +93,9 @@ class DeviceGate {
   // Both by Receiver::key().
   std::map<size_t, Prospect> prospects_;
   std::map<size_t, std::shared_ptr<NeighbourSearch>> searches_;
-  std::map<std::string, bool> intercepted_;  // By flow_of().
+  // Both by flow_of().
+  std::map<std::string, FlowsRoute> routes_;
+  std::map<std::string, bool> intercepted_;
   RunTime found_until_{}, intercepted_until_{};
   std::vector<FirstFragment> first_fragments_;  // The oldest first.
 };

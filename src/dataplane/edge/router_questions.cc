@@ -1,18 +1,21 @@
 #include "dataplane/edge/router_questions.hh"
 
 #include <arpa/inet.h>
+#include <linux/fib_rules.h>
 #include <linux/inet_diag.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/icmp6.h>
+#include <netinet/ip.h>
 #include <netinet/ip_icmp.h>
 
 #include <algorithm>
 
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/raw_netlink.hh"
+#include "apps/sandbox/source_routes.hh"
 
 namespace skein {
 namespace {
@@ -135,20 +138,50 @@ std::string flow_of(const IpSummary& ip, std::string_view packet) {
   return is_icmp(ip) ? flow + tracked_ports(ip, packet.substr(ip.payload_at)) : flow;
 }
 
-RouteTaken route_to(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
-                    const IpAddress& address) {
+bool is_address_of_device(const Sandbox& sandbox, uint32_t station, size_t device, const IpAddress& address) {
   const std::string body =
       std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
   const std::string route =
       sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
-  const unsigned type =
-      route.size() < sizeof(rtmsg) ? unsigned{RTN_UNREACHABLE} : header_at<rtmsg>(route).rtm_type;
-  if (type == RTN_UNREACHABLE) return {RouteTaken::kNone, address};
-  const bool is_own = type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
-  RouteTaken taken{is_own ? RouteTaken::kOwn : RouteTaken::kOther, address};
-  raw_netlink::find(std::string_view{route}.substr(sizeof(rtmsg)), RTA_GATEWAY)
-      .copy(reinterpret_cast<char*>(taken.next_hop.bytes.data()), taken.next_hop.bytes.size());
-  return taken;
+  if (route.size() < sizeof(rtmsg)) return false;
+  const uint8_t type = header_at<rtmsg>(route).rtm_type;
+  return type == RTN_LOCAL || type == RTN_BROADCAST || type == RTN_ANYCAST;
+}
+
+RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, uint32_t mark) {
+  using raw_netlink::number;
+  const rtmsg header{.rtm_family = family_of(ip),
+                     .rtm_tos = static_cast<uint8_t>(IPTOS_DSCP(ip.traffic_class))};
+  std::string body = std::string{bytes_of(header)} + address_attribute(RTA_DST, ip.destination) +
+                     address_attribute(RTA_SRC, ip.source) +
+                     number(RTA_IIF, sandbox.number_of_interface(link)) + number(RTA_MARK, mark);
+  // The kernel takes a question about no other protocol.
+  const uint8_t icmp = family_of(ip) == AF_INET ? uint8_t{IPPROTO_ICMP} : uint8_t{IPPROTO_ICMPV6};
+  if (ip.protocol == IPPROTO_TCP || ip.protocol == IPPROTO_UDP || ip.protocol == icmp) {
+    body += number(RTA_IP_PROTO, ip.protocol) + number(RTA_SPORT, htons(ip.src_port)) +
+            number(RTA_DPORT, htons(ip.dst_port));
+  }
+  const std::string route = sandbox.ask_of_routes(link, {}, raw_netlink::request(RTM_GETROUTE, 0, body));
+  if (route.size() < sizeof(rtmsg)) return {};
+  const uint8_t type = header_at<rtmsg>(route).rtm_type;
+  const std::string_view attributes = std::string_view{route}.substr(sizeof(rtmsg));
+  if (type != RTN_UNICAST || raw_netlink::find(attributes, RTA_OIF) != bytes_of(kLanBridge))
+    return {type != RTN_UNREACHABLE};
+  IpAddress next_hop = ip.destination;
+  std::ranges::copy(raw_netlink::find(attributes, RTA_GATEWAY), next_hop.bytes.begin());
+  return {true, next_hop};
+}
+
+bool is_routed_by_mark(const Sandbox& sandbox, uint32_t link, const IpSummary& ip) {
+  const auto has_other_way = [&](const std::string& rule) {
+    const std::string_view attributes = std::string_view{rule}.substr(sizeof(fib_rule_hdr));
+    // A rule for unmarked packets has only a mask.
+    std::string_view mark = raw_netlink::find(attributes, FRA_FWMARK);
+    if (mark.empty()) mark = raw_netlink::find(attributes, FRA_FWMASK);
+    return !mark.empty() && mark != bytes_of(kListenersMark) &&
+           route_of(sandbox, link, ip, header_at<uint32_t>(mark)) != route_of(sandbox, link, ip);
+  };
+  return std::ranges::any_of(sandbox.list_rules(link, family_of(ip)), has_other_way);
 }
 
 Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {

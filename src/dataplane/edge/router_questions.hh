@@ -18,16 +18,21 @@ bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& i
 // The same for all packets of a connection.
 std::string flow_of(const IpSummary& ip, std::string_view packet);
 
-// What that device, or else the station itself, now does with a packet for the address.
-struct RouteTaken {
-  enum Kind : uint8_t { kNone, kOwn, kOther };  // A broadcast is its own too.
+// Whether that device of the station now takes packets for the address as its own.
+bool is_address_of_device(const Sandbox& sandbox, uint32_t station, size_t device, const IpAddress& address);
 
-  Kind kind = kNone;
-  IpAddress next_hop;
+struct RouteTaken {
+  bool exists = false;
+  std::optional<IpAddress> on_lan;  // The next hop, if it leads there.
+
+  bool operator==(const RouteTaken&) const = default;
 };
 
-RouteTaken route_to(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
-                    const IpAddress& address);
+// What the station's rules and routes now do with such a packet, if it comes by that link and has that mark.
+RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, uint32_t mark = 0);
+
+// Whether a rule would send it another way if a firewall marked it. No question tells whether one does.
+bool is_routed_by_mark(const Sandbox& sandbox, uint32_t link, const IpSummary& ip);
 
 // The station's entry for an address on its LAN.
 struct Neighbour {

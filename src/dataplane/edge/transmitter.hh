@@ -58,7 +58,7 @@ class Transmitter final : public Task {
 
   struct Destination {
     Destination(Sandbox& sandbox, uint32_t station)
-        : sender(sandbox.take_sending_socket(station)), devices(sandbox, sandbox.first_link_of(station)) {}
+        : sender(sandbox.take_sending_socket(station)), devices(sandbox, station) {}
 
     PacketSender sender;
     DeviceGate devices;
