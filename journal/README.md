@@ -104,6 +104,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [How traceroute gets 12,000 names without slowing every look-up](naming-routers.md) | Routers' names in `/etc/hosts` |
 | [Telling applications of handovers](notices.md) | Handover notices over HTTP |
 | [Several links](several-links.md) | Why a link is an endpoint, how a ground link keeps exact order, two dishes, and MPTCP |
+| [A link's own routing table](a-links-own-table.md) | How a program's routes and their options hold with several links |
 | [Devices, and attaching real ones](devices.md) | A LAN and its NAT, a cable through `skein exec`, and notices for a server |
 | [What a warned video call should do](warning-a-video-call.md) | What the video call example does with a notice |
 
