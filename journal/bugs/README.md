@@ -8,7 +8,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
-- [A packet that an endpoint's own rule routes elsewhere can be recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
 - [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
@@ -513,6 +512,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.6.0
 
+- [A LAN had no broadcast address](lan-has-no-broadcast-address.md)
+- [A route could not name an endpoint's next hop](next-hop-cannot-be-named-in-a-route.md)
+- [A packet that an endpoint's own rule routes elsewhere was recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
+- [A route's options did nothing with several links, or on a device](route-options-ignored-with-several-links.md)
 - [The wait for a slow host's relief excuses 30 s](relief-excuses-thirty-seconds.md)
 - [A file that was renamed twice was sent to its mirrors again](file-renamed-twice-is-sent-again.md)
 - [A user whose packets take several ways gets twice what Linux does](sprayed-user-outruns-linux.md)

@@ -123,7 +123,8 @@ def test_an_interface_works_again_after_a_change(any_user, change):
 
 
 def test_a_route_that_an_application_deletes_stays_deleted(skein):
-    command = "ip route del default; ip link set eth0 promisc on mtu 1400; sleep 0.5; ip route show default; echo end"
+    command = "ip route del default; ip link set eth0 promisc on mtu 1400; sleep 0.5; ip route show default"
+    command += "; echo end"
     assert skein.run(scenario(duration="2 s", apps=[app("routes", command)])).app_output("routes") == "end\n"
 
 

@@ -16,7 +16,8 @@ for family, server in (socket.AF_INET, "10.0.0.2"), (socket.AF_INET6, "fd00::2")
         with socket.socket(family) as own:
             own.bind((sys.argv[1], 0))
             if own.connect_ex((server, 9000)) == 0:
-                print(struct.unpack_from("I", own.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104), 80)[0])
+                info = own.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 104)
+                print(struct.unpack_from("I", info, 80)[0])
                 break
 """
 
