@@ -61,7 +61,7 @@ Only words tell a total or a failure from a sample. So a mean is given unasked o
 | A named measure still needs a number in every row, unless `skip` says otherwise | Otherwise naming it would bring back every bug of a skipped failure |
 | `skip` also takes a row's label | Without it a table with a total could never be averaged rightly |
 | `measures` adds to the means that need no guess | To replace them would make the page's own advice remove figures |
-| `measures` and `inputs` are no part of a run's name | Adding the line would repeat the study |
+| `measures` is no part of a run's name | Adding the line would repeat the study. Nor were `inputs`, until they [decided what a run is given](scratch-files-of-a-sweep.md#a-real-copy-in-place-of-the-overlays) |
 | `error` that is null, false, 0, `""` or `[]` is no failure | Many programs always write the key |
 | A text in JSON is a label, whatever it starts with | That was the `cookie` |
 

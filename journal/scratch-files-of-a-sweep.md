@@ -3,6 +3,8 @@
 **Found by** an independent check run by a model. A command kept `pings.txt` in the scenario's folder, and took its measure from it. With two runs at a time, one arm reported the other's round trip, and nothing warned.
 Runs one after another had the same fault with a file that is appended to.
 
+**Today** each run has [a real copy](#a-real-copy-in-place-of-the-overlays). The sections before that one are about the overlays of 0.5.0 and 0.5.1.
+
 **The rule.** A sweep's run reads the user's files, and its changes are its own. That holds in the scenario's folder, `/tmp`, `/var/tmp` and `$TMPDIR`. It must need no root.
 
 | option | for | against |
@@ -82,3 +84,38 @@ Before the change, 14 of the 20 cases of `tests/system/test_sweep_beside_others.
 Listing the folder's top still takes time for each entry. A scenario that lies directly in `/tmp` makes that its own folder, with the strict rule.
 
 **Tests.** `tests/system/test_sweep_scratch.py`, `tests/system/test_sweep_beside_others.py`, and one on Debian 12's own kernel in `tests/system/test_stock_kernel.py`.
+
+## A real copy in place of the overlays
+
+**The problem.** An overlay is not an ordinary folder, and each difference was a wrong answer: [a mapping or a hard link stays with the old file](bugs/sweep-maps-stale-temporary-file.md), [another user's file cannot be written](bugs/sweep-cannot-change-huge-temporary-file.md), and no connection reaches a socket.
+The cure for each was to copy beforehand, within a bound, and past the bound the fault came back. That had grown to 1,100 lines. The first table above turned down a copy because `/tmp` cannot be copied. The wrong guess was that a run needs the machine's `/tmp` at all.
+
+**The rule.** A run has a copy of the files that the sweep watches in the scenario's folder, and empty temporary folders. What `inputs` names there is shown in place, read-only. A folder of over 256 MiB or 20,000 entries is refused, with that remedy.
+
+The copies lie under their whole paths below one root in the host's store, so folders that hold one another need no rule. Each file is hashed as it is copied. At the end skein removes what is unchanged, and renames the rest into the result.
+A controller mounts the same real folders, so the sandbox no longer lends it mounts and its user namespace. It got `routing.inputs`, since a scenario with no applications could otherwise not follow the remedy.
+
+| a sweep of one run of `true`, whose folder has | overlays, s | copy, s |
+|---|---|---|
+| only the scenario | 0.95, 1.04, 0.94 | 0.94, 0.86, 0.81 |
+| one file of 250 MiB | 1.26, 1.36, 1.29 | 1.19, 1.20, 1.21 |
+| 19,000 files of 4 KiB | 2.32, 2.32, 2.46 | 2.71, 2.58, 2.51 |
+
+The two builds took turns, as root, on four cores of a crowded machine, with the files in memory. The overlays already copied such files beforehand, which is why little changed.
+
+| weighed, and not built | why not |
+|---|---|
+| Copy ignored files too | `--ignore '*'` in a home folder would be refused. And a run could read a file that nobody watches |
+| Writable `inputs` | One run would change the user's file, and the next run's |
+| Copy the `inputs` that fit, and bind the rest | Whether a write works would depend on a size, as it did before |
+| Show the machine's sockets unasked | `/proc/net/unix` has the name that a socket was bound to, and ssh then links it to another. The case for that now names its sockets in `inputs`, since `/tmp` is empty |
+| Point `TMPDIR` at the run's `/tmp` | A command that spells out the old path would share it with other runs |
+| Each arm sees only its own `inputs` | The other arms would have to copy them |
+
+**What we missed at first.** `inputs` and `--ignore` used to say only what is watched, so a sweep reused its runs when they changed. Now they say what a run is given.
+With `cat conf || printf default`, a run that lacked `conf` was then averaged with runs that had it. So `inputs` are part of a run's name, and a file that was not watched for a run counts as changed.
+
+**The price.** A program that reads an ignored file, `.git` or an old file in `/tmp` finds none until `inputs` names it, and one that writes to an input gets `EROFS`. If it passes over that error, its run counts.
+A store that is mounted `noexec` runs no program of the copy, and a full one starts no run.
+
+**Tests.** The same files. Those of the layers' bounds, of the warning about stale files, and of seeing an outside program's writes to an ignored file went with their mechanisms.

@@ -6,7 +6,9 @@
 
 **Cause.** The kernel will not copy such a file, and skein's own copies stop at 1 GiB and 10,000 entries.
 
-**Fix.** None yet. With no bound, anybody's file could fill the store.
+**Fix.** The overlays are gone: a run has [a real copy, and empty temporary folders](../scratch-files-of-a-sweep.md#a-real-copy-in-place-of-the-overlays).
+
+**Before that.** With no bound, anybody's file could fill the store.
 
 | weighed, and not built | |
 |---|---|
@@ -16,4 +18,4 @@
 | A lease on the file, and a copy when a writer breaks it | Only the file's owner, or root, may take a lease |
 | A warning whenever such a file has no copy | Anybody's file would put it on every sweep of the machine |
 
-**Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`.
+**Tests.** `test_a_run_may_use_the_name_of_another_users_huge_temporary_file`, in `tests/system/test_sweep_scratch_as_files.py`.

@@ -7,7 +7,9 @@
 **Cause.** The mapping stays with the overlay's original. skein copies beforehand only the watched files of the scenario's folder, and only up to 256 MiB and 10,000 entries. Past those bounds a hard link is stale too.
 An independent check found two more cases. A read-only file was not copied, though the run can make it writable. And each overlay makes its own copy of a file that has names in both.
 
-**Fix.** None yet. Copying a temporary folder's files would cut a run off from those that other programs are writing. That page has the other options.
+**Fix.** The overlays are gone: a run has [a real copy, and empty temporary folders](../scratch-files-of-a-sweep.md#a-real-copy-in-place-of-the-overlays).
+
+**Before that.** Copying a temporary folder's files would cut a run off from those that other programs are writing. That page has the other options.
 
 Watched read-only files are now copied too, up to 32 MiB. For the rest, the sweep no longer counts such a run in silence. At the end, the layers show which old files a run changed, moved or removed without having begun with a copy that had all their names, and the sweep names them.
 It passes over empty files, `__pycache__` and `.git`. At first it also passed over a file that had only a new date. An independent check by a model then wrote to one and put its bytes back, so `touch` now gets the warning too.
@@ -23,4 +25,4 @@ That cured mappings and hard links, with root and without. But the layers cannot
 
 A second try only for files that were changed in place would spare those three. It was weighed, and not built. `ping >/tmp/old` is such a change, so the first runs of an ordinary sweep would be done twice, and one that appends to a table in a shared folder would have two rows there. A run that reads a live log and then empties it would still get a frozen copy.
 
-**Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`. For what is fixed, `test_a_change_to_a_file_that_was_read_only_shows_through_an_earlier_mapping` and the four after it, in `tests/system/test_sweep_scratch_as_files.py`.
+**Tests.** `test_a_change_to_a_temporary_file_shows_through_an_earlier_mapping` and the two after it, in `tests/system/test_sweep_scratch_as_files.py`.
