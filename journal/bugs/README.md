@@ -6,12 +6,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
 - [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
-- [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 
 ## Limits of the design
@@ -524,3 +522,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With a forced terminal, `cluster up` printed the hosts' private keys](forced-terminal-prints-hosts-keys.md)
 - [A deserted run got no result if a host that was down throughout was dropped](dropped-idle-host-leaves-run-unsaved.md)
 - [A removed run could come back with a host that had handed over](removed-run-returns-with-an-old-host.md)
+- [A sweep's run could miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
+- [Without root, a sweep's run could not change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
+- [A sweep's run could not reach a socket that had been linked into place](sweep-misses-a-listening-socket.md)
+- [A sweep counted a run whose download had failed](sweep-counts-a-failed-download.md)
