@@ -91,7 +91,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Starting and ending thousands of endpoints](many-endpoints.md) | What grew with the square, open files, and an overlap that gained nothing |
 | [Where applications run, and as whom](endpoint-sandbox.md) | Namespaces without root, and cleaning up after SIGKILL |
 | [Endpoints share nothing by accident](endpoints-share-nothing.md) | Shared memory, identity, and a next hop that answers |
-| [Each run of a sweep has its own scratch files](scratch-files-of-a-sweep.md) | Overlays without root |
+| [Each run of a sweep has its own scratch files](scratch-files-of-a-sweep.md) | Overlays without root, and the real copy that replaced them |
 | [An endpoint's eth0, as applications may change it](endpoint-interface.md) | Offloads, MTU changes, and an interface that is taken down |
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
