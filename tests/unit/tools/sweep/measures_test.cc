@@ -226,8 +226,9 @@ TEST_F(Measures, AnErrorObjectFailsTheRunWhereverItIsWritten) {
       EXPECT_THAT(of_file(name, text, failures[0].substr(failures[0].find("measures = "))).failures,
                   testing::IsEmpty());
     }
-    for (const char* text : {R"({"errormsg":null,"exitcode":0})", R"({"error_ms":3,"errors":2,"a":["error"]})",
-                             R"(["time","error"])", R"({"a":{"event":"error"}})"})
+    for (const char* text :
+         {R"({"errormsg":null,"exitcode":0})", R"({"error_ms":3,"errors":2,"a":["error"]})",
+          R"(["time","error"])", R"({"a":{"event":"error"}})"})
       EXPECT_THAT(of_file(name, text).failures, testing::IsEmpty()) << name << text;
   }
 }
