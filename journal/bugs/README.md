@@ -526,3 +526,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Without root, a sweep's run could not change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [A sweep's run could not reach a socket that had been linked into place](sweep-misses-a-listening-socket.md)
 - [A sweep counted a run whose download had failed](sweep-counts-a-failed-download.md)
+- [A run that real packets overloaded was told to stop other work](real-overload-blamed-on-other-work.md)
