@@ -14,7 +14,7 @@ namespace skein {
 // has, or follows, every record that was written before it, by any thread.
 class RecordLanes {
  public:
-  using MakeTally = std::function<std::unique_ptr<EndingTally>()>;
+  using MakeTally = std::function<std::unique_ptr<SheetTally>()>;
 
   // `make_tally` may be empty.
   RecordLanes(size_t most_bytes, MakeTally make_tally);

@@ -20,8 +20,8 @@ struct PartOptions {
   std::function<void(std::string_view bytes)> sink;
   // Sees each record but entries, endings and hops, before the sink does, and never from two threads at once.
   std::function<void(const Record&)> observe = [](const Record&) {};
-  // If set, makes the tallies that see every ending. Any thread may call it.
-  std::function<std::unique_ptr<EndingTally>()> make_tally;
+  // If set, makes the tallies that see every entry and ending. Any thread may call it.
+  std::function<std::unique_ptr<SheetTally>()> make_tally;
   Nanos interval = std::chrono::milliseconds{5};
   // For about a million real packets' entries and endings, and as much again for captures and the rest.
   size_t queue_bytes = size_t{32} << 20;

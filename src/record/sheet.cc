@@ -50,6 +50,7 @@ void Sheet::count(std::span<const Entry> entries) {
     RunTime& first = first_sent_.at({second, entry.from, entry.to}, entry.sent);
     first = std::min(first, entry.sent);
   }
+  if (tally_) tally_->add(entries);
 }
 
 void Sheet::count(std::span<const Ending> packets) {

@@ -14,12 +14,13 @@
 
 namespace skein {
 
-// Sums the endings on one Sheet, on the thread that wrote them. Never called from two threads at once.
-class EndingTally {
+// Sums the packets on one Sheet, on the thread that wrote them. Never called from two threads at once.
+class SheetTally {
  public:
-  virtual ~EndingTally() = default;
+  virtual ~SheetTally() = default;
 
-  // It may not wait.
+  // Neither may wait.
+  virtual void add(std::span<const Entry> packets) = 0;
   virtual void add(std::span<const Ending> packets) = 0;
   // The memory that its sums take.
   virtual size_t bytes() const = 0;
@@ -34,7 +35,7 @@ class Sheet {
   using FirstSent = TallyMap<std::tuple<int64_t, NodeId, NodeId>, RunTime>;
 
   // `tally` may be null.
-  explicit Sheet(std::unique_ptr<EndingTally> tally) : tally_(std::move(tally)) {}
+  explicit Sheet(std::unique_ptr<SheetTally> tally) : tally_(std::move(tally)) {}
 
   // True if it is then time for pack<Kind>().
   template <typename Kind>
@@ -75,7 +76,7 @@ class Sheet {
 
   std::tuple<Pile<Entry>, Pile<Ending>, Pile<Hop>> piles_;
   FirstSent first_sent_;
-  std::unique_ptr<EndingTally> tally_;
+  std::unique_ptr<SheetTally> tally_;
   size_t bytes_ = 0;
   uint64_t lost_ = 0;
 };

@@ -40,10 +40,10 @@ struct AskLive {
 
 struct Live {
   LiveBookmark bookmark;       // For the next request.
-  std::vector<FlowRow> flows;  // Of packets that ended here. Rows of one pair and interval add up.
+  std::vector<FlowRow> flows;  // Of packets that entered or ended here. Rows of one pair and interval add up.
   std::vector<Handover> handovers;
   std::vector<HostSecond> seconds;
-  std::vector<PathSample> paths;  // The latest of each pair whose packets have lately ended here.
+  std::vector<PathSample> paths;  // The latest of each pair whose packets have lately entered or ended here.
   RunTime nodes_time{};
   std::vector<NodeTotals> nodes;  // Empty if the reader has this sample already.
   std::vector<Notice> notices;    // But no false alarms.

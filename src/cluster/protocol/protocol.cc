@@ -28,7 +28,7 @@ inline auto fields(Status& m) {
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
-                  m.no_route, m.loss, m.expired, m.obstructed);
+                  m.no_route, m.loss, m.expired, m.obstructed, m.entered);
 }
 inline auto fields(FlowRow& m) { return std::tie(m.time, m.from, m.to, m.sums); }
 inline auto fields(HostSecond& m) { return std::tie(m.time, m.delivered, m.dropped, m.releases, m.late); }

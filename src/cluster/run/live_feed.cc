@@ -23,10 +23,11 @@ HostSecond second_totals(const Checkpoint& checkpoint) {
 
 }  // namespace
 
-class LiveFeed::Tally final : public EndingTally {
+class LiveFeed::Tally final : public SheetTally {
  public:
   explicit Tally(LiveFeed& feed) : feed_(feed) {}
 
+  void add(std::span<const Entry> packets) override { flows_.add(packets); }
   void add(std::span<const Ending> packets) override {
     flows_.add(packets);
     drops_.add(packets);
@@ -56,7 +57,7 @@ void LiveFeed::observe(const Record& record) {
   if (const auto* checkpoint = std::get_if<Checkpoint>(&record)) seconds_.add(second_totals(*checkpoint));
 }
 
-std::unique_ptr<EndingTally> LiveFeed::make_tally() { return std::make_unique<Tally>(*this); }
+std::unique_ptr<SheetTally> LiveFeed::make_tally() { return std::make_unique<Tally>(*this); }
 
 void LiveFeed::add(const Flows& flows, const RealDrops& drops) {
   const std::lock_guard lock(mutex_);

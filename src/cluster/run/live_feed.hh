@@ -44,7 +44,7 @@ class LiveFeed {
 
   // For PartOptions. Between them they take every record of the host's part.
   void observe(const Record& record);
-  std::unique_ptr<EndingTally> make_tally();
+  std::unique_ptr<SheetTally> make_tally();
   // Call it often. It uses the probes at a fixed pace however many read, and not at all if none does.
   void sample(RunTime now, const Probes& probes);
   // All of one period. It does nothing unless some view has read since the last.

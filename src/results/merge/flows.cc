@@ -13,6 +13,7 @@ Nanos flow_interval(Nanos run_length) {
 
 FlowSums& FlowSums::operator+=(const FlowSums& more) {
   fates += more.fates;
+  entered += more.entered;
   arrived_bytes += more.arrived_bytes;
   propagation += more.propagation;
   wait += more.wait;
@@ -33,6 +34,11 @@ std::optional<Nanos> FlowSums::mean(Nanos sum) const {
 
 std::optional<Nanos> FlowSums::worst() const {
   return fates.delivered == 0 ? std::nullopt : std::optional(max_delay);
+}
+
+void Flows::add(std::span<const Entry> packets) {
+  for (const Entry& entry : packets)
+    ++sums_.at({entry.sent.time_since_epoch() / interval_, entry.from, entry.to}).entered;
 }
 
 void Flows::add(const Ending& packet) {

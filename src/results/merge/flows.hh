@@ -20,6 +20,7 @@ constexpr bool flows_lack_expired(uint32_t part_format) { return part_format >= 
 
 struct FlowSums {
   FateCounts fates;
+  uint64_t entered = 0;  // Only while the run lasts. Those that have no fate yet are on their way.
   uint64_t arrived_bytes = 0;
   Nanos propagation{0}, wait{0}, error{0}, max_delay{0};  // Of delivered packets.
   Nanos jitter{0};                                        // Part of `wait`.
@@ -49,6 +50,7 @@ class Flows {
   explicit Flows(Nanos interval, uint32_t part_format = kPartFormat)
       : interval_(interval), part_format_(part_format) {}
 
+  void add(std::span<const Entry> packets);
   void add(const Ending& packet);
   void add(std::span<const Ending> packets);
   void add(const Flows& later);

@@ -25,6 +25,7 @@ void LiveHistory::add(HostId host, Live live) {
   // A host forgets its oldest rows, and keeps them only roughly in order.
   const uint64_t unread = live.bookmark.flows - std::min(live.bookmark.flows, history.flows_read);
   history.flows_read = live.bookmark.flows;
+  history.is_done = live.is_last;
   if (!live.flows.empty() && live.flows.size() < unread) {
     history.flows_from = live.flows.front().time + 1s;
   } else if (history.flows_from == kNever) {
@@ -70,18 +71,40 @@ void LiveHistory::add_link_change(const Handover& change) {
   if (change.time >= last.time) last = change;
 }
 
-// Only the receiver's host knows of a pair's deliveries. Without its rows, the others' would read as total
-// loss. A packet that finds no endpoint of its fleet ends on its sender's host.
-RunTime LiveHistory::known_from(Ends ends) const {
+// A packet that finds no endpoint of its fleet ends on its sender's host.
+const LiveHistory::HostHistory& LiveHistory::receivers_host(Ends ends) const {
   const NodeId end = is_fleet(ends.second) ? ends.first : ends.second;
-  const HostId home = header_.host_of_endpoint.at(endpoint_index(header_, end));
-  const HostHistory& host = hosts_.at(index_of(home));
+  return hosts_.at(index_of(header_.host_of_endpoint.at(endpoint_index(header_, end))));
+}
+
+// Only the receiver's host knows of a pair's deliveries. Without its rows, the others' would read as total
+// loss.
+RunTime LiveHistory::known_from(Ends ends) const {
+  const HostHistory& host = receivers_host(ends);
   return std::min(host.flows_from, host.down_at);
 }
 
+// A packet that was sent before this time and has no fate will get none: it went with a host.
+RunTime LiveHistory::vanished_before(Ends ends) const {
+  const auto is_down = [](const HostHistory& host) { return host.down_at != kNever; };
+  if (std::ranges::any_of(hosts_, is_down) &&
+      std::ranges::all_of(hosts_, [&](const HostHistory& host) { return host.is_done || is_down(host); }))
+    return kNever;
+  const HostHistory& host = receivers_host(ends);
+  return is_down(host) ? host.down_at : RunTime::min();
+}
+
+// Drops are known sooner than deliveries, so a row's packets are all that were sent, with a fate or without.
 LiveHistory::Rows LiveHistory::known_rows(Ends ends) const {
-  const Rows& rows = pairs_.at(ends).rows;
-  return {rows.lower_bound(known_from(ends)), rows.end()};
+  const Rows& all = pairs_.at(ends).rows;
+  Rows rows(all.lower_bound(known_from(ends)), all.end());
+  const RunTime vanished = vanished_before(ends);
+  for (auto& [time, sums] : rows) {
+    if (sums.entered <= sums.fates.offered) continue;
+    if (time < vanished) sums.fates.host_lost += sums.entered - sums.fates.offered;
+    sums.fates.offered = sums.entered;
+  }
+  return rows;
 }
 
 void LiveHistory::count_known_rows() {

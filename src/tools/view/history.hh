@@ -58,6 +58,7 @@ class LiveHistory {
     RunTime last_second{};
     RunTime flows_from = kNever, down_at = kNever;  // It has told of all that was sent from the first on.
     uint64_t flows_read = 0;
+    bool is_done = false;
     RunTime paths_time{};
     std::vector<PathSample> paths;
     std::vector<NodeId> endpoints_down, without_satellite;
@@ -73,7 +74,9 @@ class LiveHistory {
   bool is_lost(const HostHistory& host) const { return host.down_at <= std::min(now_, end_); }
   std::vector<std::string> latest_names(std::vector<NodeId> HostHistory::*list) const;
   bool has_fresh_rates(const HostHistory& host) const;
+  const HostHistory& receivers_host(Ends ends) const;
   RunTime known_from(Ends ends) const;
+  RunTime vanished_before(Ends ends) const;
   void count_known_rows();
   Rows known_rows(Ends ends) const;
   nlohmann::json link_news(NodeId end) const;

@@ -61,8 +61,9 @@ TEST(PartWriter, KeepsEachThreadsRecordsInOrder) {
   EXPECT_TRUE(std::holds_alternative<PartEnd>(collector.records.back()));
 }
 
-struct CountingTally final : EndingTally {
+struct CountingTally final : SheetTally {
   explicit CountingTally(uint64_t& sum) : total(sum) {}
+  void add(std::span<const Entry> /*packets*/) override {}
   void add(std::span<const Ending> packets) override { count += packets.size(); }
   size_t bytes() const override { return 0; }
   void hand_in() override { total += std::exchange(count, 0); }

@@ -171,7 +171,8 @@ function meanDelay({delivered, propagation_ns, wait_ns, error_ns}) {
  */
 export const flowColumns = (flows) => ({
   'packets': ({packets}) => scaled(sum(packets)),
-  'lost': ({packets, delivered}) => percent(sum(packets) - sum(delivered), sum(packets)),
+  'lost': ({packets, queue_full, no_link, host_lost}) =>
+      percent(sum(queue_full) + sum(no_link) + sum(host_lost), sum(packets)),
   ...flows.some(({expired}) => sum(expired) > 0) &&
       {'by TTL': ({packets, expired}) => percent(sum(expired), sum(packets))},
   'mean delay': meanDelay,

@@ -29,7 +29,7 @@ Ending packet(Nanos sent, Fate fate = Fate::kDelivered, NodeId to = kTo) {
 }
 
 void end(LiveFeed& feed, const Ending& packet) {
-  const std::unique_ptr<EndingTally> tally = feed.make_tally();
+  const std::unique_ptr<SheetTally> tally = feed.make_tally();
   tally->add({&packet, 1});
   tally->hand_in();
 }
@@ -76,6 +76,50 @@ Live flows_of(const std::vector<Ending>& packets) {
   LiveFeed feed;
   for (const Ending& each : packets) end(feed, each);
   return feed.read({});
+}
+
+Live entries_of(int count, Nanos sent) {
+  LiveFeed feed;
+  const std::unique_ptr<SheetTally> tally = feed.make_tally();
+  tally->add(std::vector<Entry>(static_cast<size_t>(count), packet(sent).entry));
+  tally->hand_in();
+  return feed.read({});
+}
+
+// The packets of each row, and those that went with a host.
+nlohmann::json sent_and_vanished(const LiveHistory& history) {
+  const nlohmann::json pair = history.pair_detail({kFrom, kTo})["pair"];
+  return {pair["packets"], pair["host_lost"]};
+}
+
+TEST(LiveHistory, PacketsOnTheirWayCountAsSentAndNotAsLost) {
+  LiveHistory history(header());
+  history.add(kSecond, entries_of(10, 1s));
+  history.add(kFirst, flows_of({packet(1s, Fate::kQueueFull)}));
+  history.move_to(RunTime{2s}, RunTime{2s});
+  EXPECT_EQ(sent_and_vanished(history), nlohmann::json({{10}, {0}}));
+  EXPECT_EQ(history.pair_detail({kFrom, kTo})["pair"]["queue_full"], nlohmann::json::array({1}));
+}
+
+TEST(LiveHistory, PacketsThatWaitedOnTheReceiversHostAreLostWithIt) {
+  LiveHistory history(header());
+  history.add(kSecond, entries_of(10, 1s));
+  history.add(kSecond, entries_of(5, 3s));
+  history.add(kFirst, flows_of({packet(1s), packet(1s, Fate::kQueueFull)}));
+  history.note_down(kFirst, RunTime{2s});
+  history.move_to(RunTime{4s}, RunTime{4s});
+  EXPECT_EQ(sent_and_vanished(history), nlohmann::json({{10, 5}, {8, 0}}));
+}
+
+TEST(LiveHistory, PacketsThatWentWithAnotherHostAreLostWhenTheRunIsOver) {
+  LiveHistory history(header());
+  history.add(kFirst, entries_of(10, 1s));
+  history.add(kFirst, flows_of({packet(1s)}));
+  history.note_down(kSecond, RunTime{2s});
+  history.move_to(RunTime{4s}, RunTime{4s});
+  EXPECT_EQ(sent_and_vanished(history), nlohmann::json({{10}, {0}}));
+  history.add(kFirst, {.is_last = true});
+  EXPECT_EQ(sent_and_vanished(history), nlohmann::json({{10}, {9}}));
 }
 
 TEST(LiveHistory, AddsTheHostsSharesAndForgetsAfterAMinute) {
