@@ -6,6 +6,8 @@ from support.scenario import scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
+TABLES = "handovers", "handovers_after_end"
+
 
 def test_handovers_in_the_grace_are_not_counted(skein):
     apps = [
@@ -15,9 +17,18 @@ def test_handovers_in_the_grace_are_not_counted(skein):
     time = {"dilation": 150, "epoch": "100 ms"}
     settings = scenario(duration="60 s", grace="30 s", time=time, handover={"policy": "spread"})
     result = skein.run({**settings, "end_with": "call", "apps": apps})
-    times = [row["time_ns"] for row in result.table("handovers") if row["from"] != row["to"]]
-    before = sum(time < result.summary["stopped"]["time_ns"] for time in times)
-    assert 0 < before < len(times) and result.summary["handovers"]["total"] == before
+    before, after = (
+        [row["time_ns"] for row in result.table(name) if row["from"] != row["to"]] for name in TABLES
+    )
+    assert max(before) < result.summary["stopped"]["time_ns"] <= min(after)
+    assert result.summary["handovers"]["total"] == len(before)
+
+
+def test_a_handover_at_the_very_end_is_listed_apart(skein):
+    settings = scenario(duration="3 s", time={"dilation": 15}, handover={"policy": "spread"})
+    result = skein.run(settings, "--offline")
+    before, after = ([row["time_ns"] for row in result.table(name)] for name in TABLES)
+    assert len(before) == result.summary["handovers"]["total"] > 0 and set(after) == {3_000_000_000}
 
 
 def test_a_sweeps_digest_leaves_them_out_too(skein):
@@ -34,7 +45,7 @@ def test_a_sweeps_digest_leaves_them_out_too(skein):
         expect=FINISHED,
     )
     [result] = map(Result, skein.folder.glob("study/runs/*/"))
-    times = [row["time_ns"] for row in result.table("handovers")]
+    times = [row["time_ns"] for name in TABLES for row in result.table(name)]
     [has_digest] = pandas.read_csv(skein.folder / "study/sweep.csv").handovers_digest.notna()
     assert has_digest == (min(times) < result.summary["stopped"]["time_ns"])
 

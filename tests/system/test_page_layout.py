@@ -4,7 +4,7 @@ import pytest
 from support.offline import MS, send, stream, world
 from support.scenario import endpoint
 from support.waiting import wait_until
-from test_live_page import listed, watch
+from test_live_page import listed, wait_until_globe_rests, watch
 from test_report import open_report
 
 LONG = "a" * 63, "b" * 63
@@ -20,6 +20,7 @@ const isCut = (each) => {
     const edges = box.getBoundingClientRect();
     if (right > edges.right + 1 || (left < right && left < edges.left - 1)) return true;
   }
+  if (each.ownerSVGElement) return each.getBoundingClientRect().bottom > each.ownerSVGElement.getBoundingClientRect().bottom;
   return each instanceof HTMLElement && each.scrollWidth > each.clientWidth + 1;
 };
 return all.length > 0 ? all.filter(isCut).map((each) => each.textContent) : null;
@@ -56,6 +57,30 @@ def test_the_live_view_on_a_phone(skein, browser):
     assert cut_off(browser, "#clock, #pairs td") == []
     [globe], signs = browser.all("#globe"), browser.all("#signs div, #shells div")
     assert max(sign.rect["y"] + sign.rect["height"] for sign in signs) <= globe.rect["y"]
+
+
+# Notes what is written on any canvas.
+NOTE_LABELS = """
+window.written = new Set();
+const write = CanvasRenderingContext2D.prototype.fillText;
+CanvasRenderingContext2D.prototype.fillText = function(text, ...rest) {
+  written.add(text);
+  write.call(this, text, ...rest);
+};
+"""
+
+
+def test_the_globe_shows_its_whole_key_and_names_two_neighbours(skein, browser):
+    ends = [{"name": "western-end", "lat": 40, "lon": -9}, {"name": "eastern-end", "lat": 40, "lon": -4}]
+    apps = [{"on": "western-end", "name": "ping", "command": "ping -q -i 0.2 eastern-end"}]
+    watch(skein, browser, endpoints=ends, apps=apps, record={"loads": True})
+    wait_until(lambda: "%" in browser.driver.find_element("id", "signs").get_property("textContent"), "loads")
+    [key] = browser.all("#globe-key")
+    assert key.get_property("scrollHeight") <= key.get_property("clientHeight")
+    wait_until_globe_rests(browser)
+    browser.driver.execute_script(NOTE_LABELS)
+    names = {end["name"] for end in ends}
+    wait_until(lambda: names <= set(browser.driver.execute_script("return [...written]")), "both names")
 
 
 def test_a_sweeps_means_on_a_phone(skein, browser):

@@ -41,6 +41,7 @@ def test_a_long_drain_leaves_the_figures_of_the_time_that_the_page_names(skein, 
         {"on": "madrid", "command": "ping -q -i 0.1 rome"},
     ]
     run = watch(skein, browser, endpoints=ends, apps=apps, duration="3 s", time={"dilation": 0})
+    browser.driver.execute_script("location.hash = 'from=madrid&to=rome'")
     wait_for_text(browser, "#pair-name", "madrid")
     run.result(expect=None)
     wait_for_text(browser, "#pair-news", "At 3.0")

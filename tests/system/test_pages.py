@@ -55,7 +55,8 @@ def test_both_ends_marks_show_and_an_outage_is_no_handover(skein, browser):
     result = skein.run(scenario(duration="10 s", apps=[ping("new-york")], **SLOTS))
     open_report(browser, result)
     svg = browser.export("One-way delay")
-    rows = [row for row in result.table("handovers") if row["time_ns"] <= result.summary["time_ns"]]
+    rows = result.table("handovers") + result.table("handovers_after_end")
+    rows = [row for row in rows if row["time_ns"] <= result.summary["time_ns"]]
     for name, colour in (("london", DARK), ("new-york", PURPLE)):
         kept = [row["from"] == row["to"] for row in rows if row["endpoint"] == name]
         assert len(marks(svg, colour, "1 2")) == kept.count(True) > 0

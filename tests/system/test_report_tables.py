@@ -101,3 +101,10 @@ def test_satellites_gateways_and_links_are_each_ranked(skein, browser):
     assert len(links) == min(8, len(carried)) > 0
     for link, _bar, size in links:
         assert float(size.removesuffix(" B")) == pytest.approx(carried[link])
+
+
+def test_an_event_that_a_stopped_run_never_reached_is_left_out(skein, browser):
+    events = [{"at": at, "node": "london", "delay": "1 ms"} for at in ("0 s", "500 s")]
+    apps = [{"on": "london", "name": "brief", "command": "sleep 0.2"}]
+    open_report(browser, skein.run(scenario(duration="600 s", events=events, apps=apps, end_with="brief")))
+    assert len(cells(browser, "#events tbody tr")) == 1

@@ -56,14 +56,15 @@ class Tables {
         });
   }
 
-  void handovers() const {
+  void handovers(const char* name, RunTime from, RunTime until) const {
     write<Handover>(
-        "handovers.csv", "time_ns,endpoint,from,to,outage_ns,notice_ns,cross_host\n",
+        name, "time_ns,endpoint,from,to,outage_ns,notice_ns,cross_host\n",
         [](const Handover& handover) { return std::tuple(handover.time, handover.endpoint); },
         [&](std::string& rows, HostId /*host*/, const Handover& handover) {
           append_row(rows, handover.time, cells_(handover.endpoint), cells_(handover.from),
                      cells_(handover.to), handover.outage, handover.notice, handover.cross_host);
-        });
+        },
+        [&](const Handover& handover) { return from <= handover.time && handover.time < until; });
   }
 
   struct StandIn {
@@ -268,7 +269,6 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
     // A hops.csv left by another run would be taken for this run's.
     std::filesystem::remove(folder / "hops.csv");
   }
-  tables.handovers();
   tables.notices();
   tables.links();
   tables.epochs();
@@ -284,6 +284,15 @@ void write_one_sides_tables(const RunHeader& header, std::span<const Part> parts
   } else {
     std::filesystem::remove(folder / "buckets.csv");
   }
+  // The table ends where the summary's count does. Later ones may still explain a packet.
+  RunTime end = kNever;
+  if (summary.part_format >= 9) {
+    end = std::min(RunTime{header.duration}, summary.stop ? summary.stop->time : kNever);
+    tables.handovers("handovers_after_end.csv", end, kNever);
+  } else {
+    std::filesystem::remove(folder / "handovers_after_end.csv");
+  }
+  tables.handovers("handovers.csv", RunTime::min(), end);
   tables.seconds(summary);
   tables.nodes(summary);
 }

@@ -8,6 +8,7 @@
 #include "base/errors.hh"
 #include "base/ids.hh"
 #include "results/report/explain_route.hh"
+#include "results/report/handover_rows.hh"
 #include "results/report/large_table.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_table.hh"
@@ -225,15 +226,14 @@ std::string handovers_nearby(const fs::path& folder, const ResultTable& packet) 
   const int64_t sent = packet.integer("sent_ns");
   const int64_t ended = packet.has("due_ns") ? packet.integer("due_ns") : sent;
   std::string text;
-  for (ResultTable table(folder / "handovers.csv", {"time_ns", "endpoint", "from", "to", "outage_ns"});
-       table.next();) {
+  for_each_handover(folder, [&](const ResultTable& table) {
     const std::string endpoint = table.text("endpoint");
     const int64_t time = table.integer("time_ns"), outage = table.integer("outage_ns");
-    if (endpoint != packet.text("from") && endpoint != packet.text("to")) continue;
-    if (time > ended + kNearNs || time + outage < sent - kNearNs) continue;
+    if (endpoint != packet.text("from") && endpoint != packet.text("to")) return;
+    if (time > ended + kNearNs || time + outage < sent - kNearNs) return;
     text += fmt::format("{} {} {} it was sent{}.\n", describe_handover(table), ms(std::abs(time - sent)),
                         time < sent ? "before" : "after", describe_outage(table));
-  }
+  });
   return text.empty() ? "" : '\n' + text;
 }
 

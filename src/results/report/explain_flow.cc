@@ -11,6 +11,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/suggest.hh"
+#include "results/report/handover_rows.hh"
 #include "results/report/loss_bursts.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_scenario.hh"
@@ -210,14 +211,13 @@ std::string losses(const Flow& flow) {
 using Happenings = std::multimap<int64_t, std::string>;
 
 void add_handovers(const fs::path& folder, const Ends& ends, const FlowQuery& window, Happenings& found) {
-  for (ResultTable table(folder / "handovers.csv", {"time_ns", "endpoint", "from", "to", "outage_ns"});
-       table.next();) {
+  for_each_handover(folder, [&](const ResultTable& table) {
     const std::string endpoint = table.text("endpoint");
     const int64_t time = table.integer("time_ns");
-    if (endpoint != ends.first && endpoint != ends.second) continue;
+    if (endpoint != ends.first && endpoint != ends.second) return;
     if (run_time(time) < window.end && run_time(time + table.integer("outage_ns")) >= window.start)
       found.emplace(time, describe_handover(table) + describe_outage(table));
-  }
+  });
 }
 
 // The greatest backlog on the sender's uplink and on the receiver's downlink.

@@ -10,6 +10,7 @@
 #include "base/errors.hh"
 #include "results/merge/flows.hh"
 #include "results/report/busiest.hh"
+#include "results/report/handover_rows.hh"
 #include "results/report/loss_bursts.hh"
 #include "results/report/path_buckets.hh"
 #include "results/report/result_table.hh"
@@ -139,9 +140,11 @@ Json backlogs(const fs::path& folder, const std::map<Ends, size_t>& chosen, int6
   return listed;
 }
 
-// The plots mark all of them, and a table lists the first.
+// The plots mark all that the run reached, and a table lists the first.
 void add_events(const fs::path& folder, Json& data) {
-  const std::vector<DescribedEvent> events = events_of_result(folder);
+  std::vector<DescribedEvent> events = events_of_result(folder);
+  const RunTime end = run_time(data.at("summary").at("time_ns").get<int64_t>());
+  std::erase_if(events, [&](const DescribedEvent& event) { return event.at > end; });
   Json listed = Json::array();
   std::set<int64_t> edges;
   for (const DescribedEvent& event : events) {
@@ -179,10 +182,10 @@ void add_paths(const fs::path& folder, const std::map<Ends, size_t>& chosen, int
 // With `kept`, the outages on a satellite that was kept, which are no handovers.
 Json handovers(const fs::path& folder, bool kept) {
   std::map<std::string, std::vector<int64_t>> times;
-  for (ResultTable table(folder / "handovers.csv", {"time_ns", "endpoint", "from", "to"}); table.next();) {
+  for_each_handover(folder, [&](const ResultTable& table) {
     if ((table.text("from") == table.text("to")) == kept)
       times[table.text("endpoint")].push_back(table.integer("time_ns"));
-  }
+  });
   Json listed = Json::array();
   for (const auto& [endpoint, each] : times) listed.push_back(Json::array({endpoint, each}));
   return listed;

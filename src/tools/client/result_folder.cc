@@ -22,12 +22,33 @@ constexpr std::string_view kFolderRemedy = "move it away, or choose another fold
 
 // All that a result's folder may hold. The first is removed first, and comes back last.
 const std::vector<std::string>& result_entries() {
-  static const std::vector<std::string> entries{
-      "summary.json", "scenario.toml",   "inputs",       "apps",       "pcap",          "report.html",
-      "delays.csv",   "epochs.csv",      "flows.csv",    "hops.csv",   "handovers.csv", "links.csv",
-      "nodes.csv",    "notices.csv",     "packets.csv",  "places.csv", "paths.csv",     "seconds.csv",
-      "waits.csv",    "buckets.csv",     "mirrored.csv", "users.csv",  "loads.csv",     "answers.bin",
-      "stalls.csv",   kWorkingFolderFile};
+  static const std::vector<std::string> entries{"summary.json",
+                                                "scenario.toml",
+                                                "inputs",
+                                                "apps",
+                                                "pcap",
+                                                "report.html",
+                                                "delays.csv",
+                                                "epochs.csv",
+                                                "flows.csv",
+                                                "hops.csv",
+                                                "handovers.csv",
+                                                "links.csv",
+                                                "nodes.csv",
+                                                "notices.csv",
+                                                "packets.csv",
+                                                "places.csv",
+                                                "paths.csv",
+                                                "seconds.csv",
+                                                "waits.csv",
+                                                "buckets.csv",
+                                                "mirrored.csv",
+                                                "users.csv",
+                                                "loads.csv",
+                                                "answers.bin",
+                                                "stalls.csv",
+                                                "handovers_after_end.csv",
+                                                kWorkingFolderFile};
   return entries;
 }
 

@@ -122,7 +122,7 @@ function legend(entries, {left, top, width, height}) {
       ...lines.map((line, number) => svg('text', {x: x - needed + 14, y: y + number * LINE_HEIGHT}, line)),
     ];
   });
-  return {items, bottom: y + 10};
+  return {items, bottom: lowest + 10};
 }
 
 /**

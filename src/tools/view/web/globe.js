@@ -224,7 +224,7 @@ export class Globe {
     if (out > 0) this.dot(nodes[0], radius, LOST, Math.max(out, 0.25));
   }
 
-  /** @param {number[]} nodes Of one dot. A label is left out if an earlier one is in its way. */
+  /** @param {number[]} nodes Of one dot. A label is left out if earlier ones take all four corners. */
   drawLabels(nodes) {
     const {context} = this, edge = this.canvas.clientWidth / 2;
     const [dotX, dotY, isInSight] = this.screen.subarray(3 * nodes[0], 3 * nodes[0] + 3);
@@ -234,10 +234,14 @@ export class Globe {
     const named = [...nodes].sort((a, b) => weight(b) - weight(a)).slice(0, MOST_LABELS_OF_A_DOT);
     named.sort((a, b) => a - b).forEach((node, line) => {
       const name = this.scene.names[node], width = Math.min(context.measureText(name).width, 2 * edge - 8);
-      const x = Math.min(dotX + 6, edge - width - 4), y = Math.round(dotY) + 12 + line * LABEL_HEIGHT;
-      const right = x + width;
-      if (this.labels.some((box) => x < box[1] && box[0] < right && Math.abs(y - box[2]) < LABEL_HEIGHT))
-        return;
+      const east = Math.min(dotX + 6, edge - width - 4), west = Math.max(dotX - 6 - width, 4 - edge);
+      const below = Math.round(dotY) + 12 + line * LABEL_HEIGHT,
+            above = Math.round(dotY) - 4 - line * LABEL_HEIGHT;
+      const place = [[east, below], [east, above], [west, below], [west, above]].find(
+          ([x, y]) => !this.labels.some(
+              (box) => x < box[1] && box[0] < x + width && Math.abs(y - box[2]) < LABEL_HEIGHT));
+      if (!place) return;
+      const [x, y] = place, right = x + width;
       this.labels.push([x, right, y, node]);
       context.fillStyle = this.isOut(node) ? LOST : this.isChosen(node) ? CHOSEN : ENDPOINT;
       context.strokeText(name, x, y, width);
