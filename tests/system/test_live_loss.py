@@ -9,7 +9,7 @@ from support.scenario import endpoint, scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
-# 100 kB at once, of which the downlink queues six tenths and then takes most of a minute to send them.
+# 100 kB at once, of which the downlink queues six tenths and then takes 20 s to send them.
 BURST = """python3 -c "
 import socket, time
 out = socket.socket(type=socket.SOCK_DGRAM)
@@ -21,7 +21,7 @@ time.sleep(600)"
 def burst_into_a_long_queue():
     ends = [
         endpoint("london", host="h0"),
-        endpoint("new-york", host="h1", down_rate="10 kbit/s", queue="60 packets"),
+        endpoint("new-york", host="h1", down_rate="24 kbit/s", queue="60 packets"),
     ]
     return scenario(duration="600 s", endpoints=ends, apps=[{"on": "london", "command": BURST}])
 
