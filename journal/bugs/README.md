@@ -527,3 +527,5 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's run could not reach a socket that had been linked into place](sweep-misses-a-listening-socket.md)
 - [A sweep counted a run whose download had failed](sweep-counts-a-failed-download.md)
 - [A run that real packets overloaded was told to stop other work](real-overload-blamed-on-other-work.md)
+- [The live view's loss counted only packets that had ended](live-loss-counts-only-ended-packets.md)
+- [`handovers.csv` had more rows than the summary counted](handovers-table-outruns-the-summary.md)

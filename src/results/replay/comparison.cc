@@ -2,26 +2,34 @@
 
 #include <fmt/format.h>
 
-#include "results/replay/packet_reader.hh"
+#include "results/verdict/names.hh"
 
 namespace skein {
 
+// A degraded run has said already that its answer is not the model's.
+int replay_status(Verdict of_run, ReplayFindings found, bool strict) {
+  if (of_run < Verdict::kDegraded && found.differs) return Comparison::kDiffersStatus;
+  if (of_run < Verdict::kLate && !found.has_judged) return exit_status_of(Verdict::kIncomplete);
+  return exit_status_of(std::max(of_run, found.is_late ? Verdict::kLate : Verdict::kValid), strict);
+}
+
+std::string_view replay_outcome(Verdict of_run, int status) {
+  if (status == 0) return "passed";
+  if (status == Comparison::kDiffersStatus) return "differs";
+  if (of_run < Verdict::kLate && status == exit_status_of(Verdict::kIncomplete)) return "not_judged";
+  return name_of(std::max(of_run, Verdict::kLate));
+}
+
 Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder, bool strict)
     : header_(recording.header), run_(recording.facts), replay_(replay_folder), strict_(strict) {
-  PacketReader in_run(recording.folder, recording.header), in_replay(replay_folder, recording.header);
-  while (const std::optional<Ending> recorded = in_run.next()) {
-    const std::optional<Ending> replayed = in_replay.next();
-    if (!replayed || replayed->entry.id != recorded->entry.id)
-      throw std::runtime_error(fmt::format("the replay has no packet {}", index_of(recorded->entry.id)));
-    add(*recorded, *replayed);
-  }
+  recording.read_beside(replay_folder,
+                        [&](const Ending& recorded, const Ending& replayed) { add(recorded, replayed); });
   judge_answer();
   if (differences_.empty()) lateness_ = judged_.lateness(header_);
 }
 
 void Comparison::add(const Ending& recorded, const Ending& replayed) {
-  if (run_.disturbed != kNever && std::max(recorded.due, replayed.due) >= run_.disturbed)
-    return after_.add(recorded, replayed);
+  if (!run_.can_judge(recorded, replayed)) return after_.add(recorded, replayed);
   judged_.add(header_, recorded, replayed);
   if (examples_.size() < kMostExamples && !is_same(recorded, replayed))
     examples_.push_back({recorded, replayed});
@@ -43,12 +51,8 @@ void Comparison::judge_answer() {
   }
 }
 
-// A degraded run has said already that its answer is not the model's.
 int Comparison::exit_status() const {
-  if (run_.verdict < Verdict::kDegraded && !differences_.empty()) return kDiffersStatus;
-  if (run_.verdict < Verdict::kLate && !has_judged()) return exit_status_of(Verdict::kIncomplete);
-  return exit_status_of(std::max(run_.verdict, lateness_.empty() ? Verdict::kValid : Verdict::kLate),
-                        strict_);
+  return replay_status(run_.verdict, {has_judged(), !differences_.empty(), !lateness_.empty()}, strict_);
 }
 
 bool Comparison::is_identical() const {

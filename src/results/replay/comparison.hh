@@ -12,6 +12,14 @@ struct Difference {
   Ending recorded, replayed;
 };
 
+struct ReplayFindings {
+  bool has_judged = false, differs = false, is_late = false;
+};
+// 7 if the run's answer is not the model's, 5 if nothing of a sound run could be judged, or else as for its
+// verdict.
+int replay_status(Verdict of_run, ReplayFindings found, bool strict);
+std::string_view replay_outcome(Verdict of_run, int status);
+
 // A run beside its replay.
 class Comparison {
  public:
@@ -20,8 +28,6 @@ class Comparison {
 
   Comparison(const Recording& recording, const std::filesystem::path& replay_folder, bool strict = false);
 
-  // 7 if the run's answer is not the model's, 5 if nothing of a sound run could be judged, or else as for its
-  // verdict.
   int exit_status() const;
   std::string text() const;
   std::string json() const;
@@ -33,12 +39,11 @@ class Comparison {
   bool has_judged() const { return judged_.all.packets > 0 || is_digest_comparable(); }
   bool is_identical() const;
   std::string conclusion() const;
-  std::string_view outcome() const;
+  std::string_view outcome() const { return replay_outcome(run_.verdict, exit_status()); }
 
   const RunHeader& header_;
   RunFacts run_, replay_;
   bool strict_;
-  // Only packets that ended before the run was disturbed can be judged.
   Agreements judged_;
   Agreement after_;
   std::vector<Difference> examples_;

@@ -50,13 +50,6 @@ std::string text_of(const RunHeader& header, const Ending& packet) {
 
 }  // namespace
 
-std::string_view Comparison::outcome() const {
-  if (exit_status() == 0) return "passed";
-  if (exit_status() == kDiffersStatus) return "differs";
-  if (run_.verdict < Verdict::kLate && !has_judged()) return "not_judged";
-  return name_of(std::max(run_.verdict, Verdict::kLate));
-}
-
 std::string Comparison::conclusion() const {
   if (!differences_.empty()) return "the run's answer is not the model's";
   if (!has_judged()) return "no packet ended early enough to be judged, so the replay shows nothing";

@@ -6,7 +6,7 @@
 
 #include "base/errors.hh"
 #include "dataplane/packet/real_packet.hh"
-#include "model/scenario/pins.hh"
+#include "model/scenario/replayed.hh"
 #include "record/silence.hh"
 #include "results/merge/answers_file.hh"
 #include "results/merge/describe.hh"
@@ -118,6 +118,17 @@ void Recording::write_entries(const fs::path& file) const {
   if (count != facts.real_packets) {
     throw InputError(fmt::format("{} has {} packets, and the run had {}; fetch the result again",
                                  (folder / "packets.csv").string(), count, facts.real_packets));
+  }
+}
+
+void Recording::read_beside(const fs::path& replay_folder,
+                            const std::function<void(const Ending&, const Ending&)>& see) const {
+  PacketReader in_run(folder, header), in_replay(replay_folder, header);
+  while (const std::optional<Ending> recorded = in_run.next()) {
+    const std::optional<Ending> replayed = in_replay.next();
+    if (!replayed || replayed->entry.id != recorded->entry.id)
+      throw std::runtime_error(fmt::format("the replay has no packet {}", index_of(recorded->entry.id)));
+    see(*recorded, *replayed);
   }
 }
 

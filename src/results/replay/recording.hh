@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,11 @@ namespace skein {
 struct RunFacts {
   // Throws InputError if the folder is no result, or one that cannot be replayed.
   explicit RunFacts(const std::filesystem::path& folder);
+
+  // Only packets that ended before the run was disturbed can be judged.
+  bool can_judge(const Ending& recorded, const Ending& replayed) const {
+    return disturbed == kNever || std::max(recorded.due, replayed.due) < disturbed;
+  }
 
   std::string run, version, sync;
   Verdict verdict = Verdict::kIncomplete;
@@ -36,6 +42,9 @@ struct Recording {
   // Writes the controller's answers and then every real packet's Entry as the blocks of a part, in order.
   // Throws InputError.
   void write_entries(const std::filesystem::path& file) const;
+  // Shows `see` each packet as it was recorded, and as it is in a replay's result.
+  void read_beside(const std::filesystem::path& replay_folder,
+                   const std::function<void(const Ending&, const Ending&)>& see) const;
 
   std::filesystem::path folder;
   RunFacts facts;

@@ -11,14 +11,6 @@ namespace {
 
 constexpr size_t kMostPairsNamed = 5;
 
-// Three standard errors of the difference between two binomial counts, and at least three packets.
-bool is_loss_within_sampling_error(const Agreement& pair) {
-  const auto in_run = static_cast<double>(pair.lost_in_run),
-             in_replay = static_cast<double>(pair.lost_in_replay);
-  const double share = (in_run + in_replay) / (2 * static_cast<double>(pair.packets));
-  return std::abs(in_run - in_replay) <= 3 * std::max(1.0, std::sqrt((in_run + in_replay) * (1 - share)));
-}
-
 // Adds a reason for each of the first few pairs that have a fault.
 template <typename Fault>
 void name_pairs(const RunHeader& header, const std::map<NodePair, Agreement>& pairs,
@@ -52,6 +44,12 @@ bool is_same(const Ending& a, const Ending& b) {
                       packet.bucket_to);
   };
   return way(a) == way(b) && has_same_fate(a, b);
+}
+
+bool is_loss_within_sampling_error(uint64_t packets, uint64_t lost_in_one, uint64_t lost_in_other) {
+  const auto one = static_cast<double>(lost_in_one), other = static_cast<double>(lost_in_other);
+  const double share = (one + other) / (2 * static_cast<double>(packets));
+  return std::abs(one - other) <= 3 * std::max(1.0, std::sqrt((one + other) * (1 - share)));
 }
 
 void Agreement::add(const Ending& recorded, const Ending& replayed) {
@@ -100,7 +98,7 @@ std::vector<std::string> Agreements::differences(const RunHeader& header) const 
                                   all.off, all.delivered));
   }
   name_pairs(header, pairs, reasons, [](const Agreement& pair) -> std::string {
-    if (!is_loss_within_sampling_error(pair))
+    if (!is_loss_within_sampling_error(pair.packets, pair.lost_in_run, pair.lost_in_replay))
       return fmt::format("lost {} of {} packets, and {} in the replay", pair.lost_in_run, pair.packets,
                          pair.lost_in_replay);
     if (!LateShare{pair.off, pair.delivered}.is_too_large_for_a_pair()) return "";

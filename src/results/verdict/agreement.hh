@@ -17,6 +17,9 @@ bool has_same_fate(const Ending& a, const Ending& b);
 // In all that the model decides.
 bool is_same(const Ending& a, const Ending& b);
 
+// Within three standard errors of the difference between two binomial counts, and at least three packets.
+bool is_loss_within_sampling_error(uint64_t packets, uint64_t lost_in_one, uint64_t lost_in_other);
+
 // How some real packets fared in a run, against its replay.
 struct Agreement {
   void add(const Ending& recorded, const Ending& replayed);

@@ -4,7 +4,9 @@
 
 #include "base/remark.hh"
 #include "base/text.hh"
+#include "model/scenario/replayed.hh"
 #include "results/replay/comparison.hh"
+#include "results/replay/exact_comparison.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_choice.hh"
@@ -32,7 +34,7 @@ void require_sound(const nlohmann::json& summary) {
   };
   if (was_interrupted()) fail("it was stopped");
   if (summary.at("verdict") != name_of(Verdict::kValid)) fail(summary.at("reasons").at(0));
-  if (summary.at("exact") != true) fail("it ran hops out of order");
+  if (summary.at("releases").at("out_of_order") != 0) fail("it ran hops out of order");
 }
 
 // Anyone who has the run can make its replay again, so the store keeps none.
@@ -49,6 +51,8 @@ class ReplayCommand final : public Command {
   explicit ReplayCommand(CLI::App& app) {
     app.add_option("RUN", run_, "A run's id, `last`, or a result's folder")->required();
     app.add_option("--out", out_, "Write the replay's own result there")->type_name("DIR");
+    app.add_flag("--exact", exact_,
+                 "Use the whole, exact background, and compare each pair's delay and loss");
     app.add_flag("--json", json_, "Print the comparison as JSON");
     app.add_option("--set", sets_,
                    "Only record.hops, record.buckets and record.loads, to explain packets afterwards")
@@ -66,16 +70,21 @@ class ReplayCommand final : public Command {
     // The tables can be gigabytes, and the temporary directory is often memory.
     fs::create_directories(data_home());
     const TemporaryFolder scratch(data_home());
-    const Recording recording(folder_of_run(scratch.path() / "run"), sets_);
+    Recording recording(folder_of_run(scratch.path() / "run"), sets_);
+    if (exact_) recording.bundle = with_exact_background(std::move(recording.bundle));
     const fs::path replayed = out_.empty() ? scratch.path() / "replay" : out_;
     replay(recording, scratch.path() / "entries", replayed);
-    const Comparison comparison(recording, replayed, strict_);
+    return exact_ ? show(ExactComparison(recording, replayed, strict_))
+                  : show(Comparison(recording, replayed, strict_));
+  }
+
+ private:
+  ExitStatus show(const auto& comparison) const {
     fmt::print("{}", without_controls(json_ ? comparison.json() : comparison.text(), "\n"));
     if (!json_ && !out_.empty()) fmt::print("written to {}\n", out_.string());
     return static_cast<ExitStatus>(comparison.exit_status());
   }
 
- private:
   fs::path folder_of_run(const fs::path& spare) const {
     if (fs::is_directory(run_)) return run_;
     Client client(hosts_.cluster);
@@ -111,7 +120,7 @@ class ReplayCommand final : public Command {
   std::string run_;
   std::vector<std::string> sets_;
   fs::path out_;
-  bool json_ = false, strict_ = false;
+  bool exact_ = false, json_ = false, strict_ = false;
   HostChoice hosts_;
   RunOptions options_;
 };

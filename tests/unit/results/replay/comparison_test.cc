@@ -7,6 +7,7 @@
 
 #include "dataplane/edge/entry_feed.hh"
 #include "results/merge/describe.hh"
+#include "results/replay/exact_comparison.hh"
 #include "support/fake_run.hh"
 
 namespace skein {
@@ -87,6 +88,47 @@ int status(bool exact, const Change& in_run, const Change& in_replay = kNone, ui
   const Comparison comparison(recording, replay.folder);
   EXPECT_EQ(nlohmann::json::parse(comparison.json())["reasons"].empty(), comparison.exit_status() == 0);
   return comparison.exit_status();
+}
+
+nlohmann::json beside_exact(const Change& in_run, const Change& in_exact = kNone, RunTime stop = kNever) {
+  const Merged run(true, in_run, 2, stop), exact(true, in_exact);
+  const Recording recording(run.folder, {});
+  const ExactComparison comparison(recording, exact.folder);
+  nlohmann::json json = nlohmann::json::parse(comparison.json());
+  EXPECT_EQ(json["outcome"] == "passed", comparison.exit_status() == 0);
+  EXPECT_THAT(comparison.text(), testing::HasSubstr('\n' + json["outcome"].get<std::string>() + ": "));
+  return json;
+}
+
+TEST(ExactComparison, EachPairsMeanDelayMayBeHalfAMillisecondOff) {
+  const nlohmann::json near = beside_exact(delay(kBusy, kQuiet / 2, 1ms));
+  EXPECT_EQ(near["outcome"], "passed");
+  EXPECT_EQ(near["pairs"][1]["run"]["mean_delay_ns"], 20'500'000);
+  EXPECT_EQ(near["pairs"][1]["exact"]["mean_delay_ns"], 20'000'000);
+  EXPECT_EQ(near["worst_off"]["delay_ns"], 500'000);
+  EXPECT_EQ(near["mean_off"]["delay_ns"], 250'000);
+  const nlohmann::json far = beside_exact(kNone, delay(kBusy, 1 + kQuiet / 2, 1ms));
+  EXPECT_EQ(far["outcome"], "differs");
+  EXPECT_EQ(far["pairs"][0]["agrees"], true);
+  EXPECT_EQ(far["pairs"][1]["agrees"], false);
+}
+
+TEST(ExactComparison, ItsLossMayBeAPointOffOrWhatChanceExplains) {
+  EXPECT_EQ(beside_exact(lose(0, 100))["outcome"], "passed");
+  EXPECT_EQ(beside_exact(lose(0, 101))["outcome"], "differs");
+  EXPECT_EQ(beside_exact(lose(0, 500), lose(500, 500))["worst_off"]["loss"], 0);
+  EXPECT_EQ(beside_exact(kNone, lose(kBusy, 3))["outcome"], "passed");
+  const nlohmann::json all = beside_exact(kNone, lose(kBusy, kQuiet));
+  EXPECT_EQ(all["outcome"], "differs");
+  EXPECT_EQ(all["pairs"][1]["exact"]["mean_delay_ns"], nullptr);
+}
+
+TEST(ExactComparison, JudgesOnlyWhatEndedBeforeAStop) {
+  const nlohmann::json stopped = beside_exact(lose(kBusy, kQuiet), kNone, RunTime{520ms});
+  EXPECT_EQ(stopped["outcome"], "passed");
+  EXPECT_EQ(stopped["pairs"].size(), 1);
+  EXPECT_EQ(stopped["pairs"][0]["packets"], 5000);
+  EXPECT_EQ(beside_exact(kNone, kNone, RunTime{1ms})["outcome"], "not_judged");
 }
 
 TEST(Comparison, AnExactRunMustBeIdentical) {

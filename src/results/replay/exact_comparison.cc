@@ -1,0 +1,161 @@
+#include "results/replay/exact_comparison.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "results/replay/comparison.hh"
+#include "results/verdict/agreement.hh"
+#include "results/verdict/names.hh"
+
+namespace skein {
+namespace {
+
+nlohmann::ordered_json json_of(std::optional<Nanos> span) {
+  return span ? nlohmann::ordered_json(span->count()) : nullptr;
+}
+
+nlohmann::ordered_json json_of(const PairFigures& pair) {
+  return {{"lost", pair.lost},
+          {"mean_delay_ns", json_of(pair.mean(pair.delay))},
+          {"mean_wait_ns", json_of(pair.mean(pair.wait))}};
+}
+
+std::string in_ms(std::optional<Nanos> span) {
+  return span ? fmt::format("{:.3f}", 1e3 * to_seconds(*span)) : "-";
+}
+
+}  // namespace
+
+void PairFigures::add(const Ending& packet) {
+  if (!has_arrived(packet)) {
+    ++lost;
+    return;
+  }
+  ++arrived;
+  delay += packet.due - packet.entry.sent;
+  wait += packet.wait;
+}
+
+std::optional<Nanos> PairFigures::mean(Nanos sum) const {
+  return arrived == 0 ? std::nullopt : std::optional(sum / static_cast<int64_t>(arrived));
+}
+
+std::optional<Nanos> ExactComparison::Pair::delay_off() const {
+  if (run.arrived == 0 || exact.arrived == 0) return std::nullopt;
+  return *run.mean(run.delay) - *exact.mean(exact.delay);
+}
+
+bool ExactComparison::Pair::agrees() const {
+  return std::chrono::abs(delay_off().value_or(Nanos{0})) <= kMostDelayOff &&
+         (std::abs(loss_off()) <= kMostLossOff ||
+          is_loss_within_sampling_error(run.lost + run.arrived, run.lost, exact.lost));
+}
+
+ExactComparison::ExactComparison(const Recording& recording, const std::filesystem::path& exact_folder,
+                                 bool strict)
+    : header_(recording.header), run_(recording.facts), strict_(strict) {
+  recording.read_beside(exact_folder, [&](const Ending& recorded, const Ending& exact) {
+    const Entry& entry = recorded.entry;
+    if (!run_.can_judge(recorded, exact) || !is_endpoint(header_, entry.from) ||
+        !is_endpoint(header_, entry.to))
+      return;
+    Pair& pair = pairs_[{entry.from, entry.to}];
+    pair.run.add(recorded);
+    pair.exact.add(exact);
+  });
+}
+
+size_t ExactComparison::differing() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(pairs_, [](const auto& each) { return !each.second.agrees(); }));
+}
+
+ExactComparison::Errors ExactComparison::errors() const {
+  Errors found;
+  int64_t with_delays = 0;
+  for (const auto& [ends, pair] : pairs_) {
+    found.mean_loss += std::abs(pair.loss_off()) / static_cast<double>(pairs_.size());
+    found.worst_loss = std::max(found.worst_loss, std::abs(pair.loss_off()));
+    const std::optional<Nanos> off = pair.delay_off();
+    if (!off) continue;
+    ++with_delays;
+    found.mean_delay += std::chrono::abs(*off);
+    found.worst_delay = std::max(found.worst_delay, std::chrono::abs(*off));
+  }
+  found.mean_delay /= std::max<int64_t>(1, with_delays);
+  return found;
+}
+
+int ExactComparison::exit_status() const {
+  return replay_status(run_.verdict, {.has_judged = !pairs_.empty(), .differs = differing() > 0}, strict_);
+}
+
+std::string_view ExactComparison::outcome() const { return replay_outcome(run_.verdict, exit_status()); }
+
+std::string ExactComparison::text() const {
+  std::string text =
+      fmt::format("run {} ({}) beside the whole, exact model\n", run_.run, name_of(run_.verdict));
+  if (run_.disturbed != kNever)
+    text += fmt::format("only up to {:.3f} s, when it was cut short or disturbed\n",
+                        to_seconds(run_.disturbed.time_since_epoch()));
+  if (pairs_.empty())
+    return text + fmt::format("{}: no pair of endpoints has a packet to compare\n", outcome());
+
+  const auto name_of_pair = [&](const NodePair& ends) {
+    return fmt::format("{} > {}", node_name(header_, ends.first), node_name(header_, ends.second));
+  };
+  size_t width = 0;
+  for (const auto& [ends, pair] : pairs_) width = std::max(width, name_of_pair(ends).size());
+  text += fmt::format("{:{}} {:>9} {:>19} {:>19} {:>15}\n", "", width, "", "mean delay, ms", "mean wait, ms",
+                      "loss, %");
+  const auto add_row = [&](const auto&... cells) {
+    text += fmt::format(fmt::runtime("{1:{0}} {2:>9} {3:>9} {4:>9} {5:>9} {6:>9} {7:>7} {8:>7}{9}\n"), width,
+                        cells...);
+  };
+  add_row("pair", "packets", "run", "exact", "run", "exact", "run", "exact", "");
+  for (const auto& [ends, pair] : pairs_) {
+    const auto& [run, exact] = pair;
+    add_row(name_of_pair(ends), run.lost + run.arrived, in_ms(run.mean(run.delay)),
+            in_ms(exact.mean(exact.delay)), in_ms(run.mean(run.wait)), in_ms(exact.mean(exact.wait)),
+            fmt::format("{:.2f}", 100 * run.loss()), fmt::format("{:.2f}", 100 * exact.loss()),
+            pair.agrees() ? "" : "  differs");
+  }
+  const Errors off = errors();
+  text +=
+      fmt::format("the mean pair is {} ms and {:.2f} points off, and the worst {} ms and {:.2f}\n",
+                  in_ms(off.mean_delay), 100 * off.mean_loss, in_ms(off.worst_delay), 100 * off.worst_loss);
+  text += fmt::format("{}: {} of {} pairs are within {} ms of mean delay and {:g} point of loss\n", outcome(),
+                      pairs_.size() - differing(), pairs_.size(), 1e3 * to_seconds(kMostDelayOff),
+                      100 * kMostLossOff);
+  for (const std::string& reason : run_.reasons) text += fmt::format("  {}\n", reason);
+  return text;
+}
+
+std::string ExactComparison::json() const {
+  using Json = nlohmann::ordered_json;
+  const Errors off = errors();
+  const auto if_judged = [&](Json value) { return pairs_.empty() ? Json() : std::move(value); };
+  Json json = {{"run", run_.run},
+               {"verdict", name_of(run_.verdict)},
+               {"outcome", outcome()},
+               {"agrees", if_judged(differing() == 0)},
+               {"reasons", run_.reasons},
+               {"judged_until_ns", run_.disturbed == kNever ? Json() : Json(to_ns(run_.disturbed))},
+               {"mean_off", if_judged({{"delay_ns", off.mean_delay.count()}, {"loss", off.mean_loss}})},
+               {"worst_off", if_judged({{"delay_ns", off.worst_delay.count()}, {"loss", off.worst_loss}})},
+               {"pairs", Json::array()}};
+  for (const auto& [ends, pair] : pairs_) {
+    json["pairs"].push_back({{"from", node_name(header_, ends.first)},
+                             {"to", node_name(header_, ends.second)},
+                             {"packets", pair.run.lost + pair.run.arrived},
+                             {"run", json_of(pair.run)},
+                             {"exact", json_of(pair.exact)},
+                             {"agrees", pair.agrees()}});
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace skein
