@@ -90,17 +90,27 @@ bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
          (is_device(place) && !searches_.contains(receiver.key()) && !device_holds(place, receiver.address));
 }
 
+// Whether a rule would send it another way if a firewall marked it. No question tells whether one does.
+bool DeviceGate::is_routed_by_mark(const IpSummary& ip) {
+  const auto [marks, is_new] = marks_.try_emplace(ip.source.version);
+  if (is_new) marks->second = marks_in_rules(sandbox_, station_, ip);
+  return std::ranges::any_of(marks->second, [&](uint32_t mark) {
+    return route_of(sandbox_, link_, ip, mark) != route_of(sandbox_, link_, ip);
+  });
+}
+
 // `routed` is the packet as a NAT leaves it.
 bool DeviceGate::may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet,
                                   RunTime now) {
   if (now >= intercepted_until_) {
     intercepted_.clear();
+    marks_.clear();
     intercepted_until_ = now + kLengthOfBurst;
   }
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
   if (is_new) {
-    known->second = (is_for_lan(packet) && is_intercepted(sandbox_, station_, ip, packet)) ||
-                    is_routed_by_mark(sandbox_, link_, routed);
+    known->second =
+        (is_for_lan(packet) && is_intercepted(sandbox_, station_, ip, packet)) || is_routed_by_mark(routed);
   }
   return known->second;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "apps/sandbox/lan.hh"
 #include "base/fate.hh"
@@ -74,6 +75,7 @@ class DeviceGate {
   size_t mtu_at(uint32_t place) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
+  bool is_routed_by_mark(const IpSummary& ip);
   bool may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet, RunTime now);
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
   Verdict judge_by_route(const RouteTaken& route, size_t bytes, RunTime now);
@@ -96,6 +98,7 @@ class DeviceGate {
   // Both by flow_of().
   std::map<std::string, FlowsRoute> routes_;
   std::map<std::string, bool> intercepted_;
+  std::map<IpVersion, std::set<uint32_t>> marks_;  // In the endpoint's rules.
   RunTime found_until_{}, intercepted_until_{};
   std::vector<FirstFragment> first_fragments_;  // The oldest first.
 };

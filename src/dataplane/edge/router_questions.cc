@@ -172,16 +172,17 @@ RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, 
   return {true, next_hop};
 }
 
-bool is_routed_by_mark(const Sandbox& sandbox, uint32_t link, const IpSummary& ip) {
-  const auto has_other_way = [&](const std::string& rule) {
+std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
+  std::set<uint32_t> marks;
+  for (const std::string& rule : sandbox.list_rules(station, family_of(ip))) {
     const std::string_view attributes = std::string_view{rule}.substr(sizeof(fib_rule_hdr));
     // A rule for unmarked packets has only a mask.
     std::string_view mark = raw_netlink::find(attributes, FRA_FWMARK);
     if (mark.empty()) mark = raw_netlink::find(attributes, FRA_FWMASK);
-    return !mark.empty() && mark != bytes_of(kListenersMark) &&
-           route_of(sandbox, link, ip, header_at<uint32_t>(mark)) != route_of(sandbox, link, ip);
-  };
-  return std::ranges::any_of(sandbox.list_rules(link, family_of(ip)), has_other_way);
+    if (!mark.empty()) marks.insert(header_at<uint32_t>(mark));
+  }
+  marks.erase(kListenersMark);
+  return marks;
 }
 
 Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {

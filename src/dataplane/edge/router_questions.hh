@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "apps/sandbox/sandbox.hh"
 #include "dataplane/packet/ip_packet.hh"
 
@@ -31,8 +33,8 @@ struct RouteTaken {
 // What the station's rules and routes now do with such a packet, if it comes by that link and has that mark.
 RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, uint32_t mark = 0);
 
-// Whether a rule would send it another way if a firewall marked it. No question tells whether one does.
-bool is_routed_by_mark(const Sandbox& sandbox, uint32_t link, const IpSummary& ip);
+// The marks that programs' rules for such a packet's IP version look for.
+std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
 
 // The station's entry for an address on its LAN.
 struct Neighbour {
