@@ -144,7 +144,7 @@ void keep_copies_of_routes(const std::vector<Station>& stations) {
     if (station.has_siblings) links.emplace(namespace_id_of(station), &station);
   }
   if (links.empty()) return;
-  start_quiet_thread([links, news = listen_for_route_changes()] {
+  start_quiet_thread([links, news = listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE)] {
     std::set<uint32_t> changed;
     const auto hear = [&](nlmsghdr* message, uint32_t namespace_id) {
       if (static_cast<const rtmsg*>(nlmsg_data(message))->rtm_table == RT_TABLE_MAIN)
@@ -164,7 +164,7 @@ void keep_copies_of_routes(const std::vector<Station>& stations) {
 class InterfaceKeeper {
  public:
   explicit InterfaceKeeper(const std::vector<Station>& stations)
-      : stations_(stations), news_(listen_for_link_changes()) {
+      : stations_(stations), news_(listen_to_stations(RTMGRP_LINK)) {
     for (const Station& station : stations) {
       kept_.emplace(station.number, Kept{station});
       if (station.lan != 0) lans_.emplace(std::pair{namespace_id_of(station), station.lan}, Kept{station});

@@ -19,6 +19,8 @@ FileDescriptor listen_to_groups(uint32_t groups) {
   return news;
 }
 
+}  // namespace
+
 // The hub knows every station's namespace by its veth, so one socket hears of them all.
 FileDescriptor listen_to_stations(uint32_t groups) {
   FileDescriptor news = listen_to_groups(groups);
@@ -28,16 +30,11 @@ FileDescriptor listen_to_stations(uint32_t groups) {
   return news;
 }
 
-}  // namespace
-
 FileDescriptor listen_for_own_link_changes() { return listen_to_groups(RTMGRP_LINK); }
 
 FileDescriptor listen_for_link_changes() {
-  return listen_to_stations(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR);
-}
-
-FileDescriptor listen_for_route_changes() {
-  return listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
+  return listen_to_stations(RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR | RTMGRP_IPV4_ROUTE |
+                            RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1));
 }
 
 // Changes are rare, so any message counts for every station, and so does the loss of some to a full socket.

@@ -9,10 +9,10 @@ namespace skein {
 
 // A netlink socket that hears of changes to the interfaces of the calling thread's namespace.
 FileDescriptor listen_for_own_link_changes();
-// The same for any station's, and for their addresses. Call it in the hub.
+// The same for any station's, and for their addresses, routes and routing rules. Call it in the hub.
 FileDescriptor listen_for_link_changes();
-// The same for their routes.
-FileDescriptor listen_for_route_changes();
+// The same for only these RTMGRP_ groups.
+FileDescriptor listen_to_stations(uint32_t groups);
 
 // Tells whether what was learned of the stations' interfaces still holds. The kernel posts a change before
 // the call that makes it returns, and whoever asks reads the socket itself, so this is never behind the

@@ -5,12 +5,6 @@
 #include "dataplane/access/addresses.hh"
 
 namespace skein {
-namespace {
-
-// There is no news of rules, sockets or connections. So only a burst shares an answer that ends in a loss.
-constexpr Nanos kLengthOfBurst = std::chrono::milliseconds{1};
-
-}  // namespace
 
 void DeviceGate::look_at_members() {
   has_nat_ = sandbox_.has_nat(station_);
@@ -51,6 +45,7 @@ void DeviceGate::forget_old_answers(RunTime now) {
   found_until_ = now + kAskEvery;
   prospects_.clear();
   routes_.clear();
+  marks_.clear();
   std::erase_if(searches_, [&](const auto& each) {
     each.second->look(now);
     return each.second->is_over();
@@ -99,13 +94,14 @@ bool DeviceGate::is_routed_by_mark(const IpSummary& ip) {
   });
 }
 
-// `routed` is the packet as a NAT leaves it.
+// `routed` is the packet as a NAT leaves it. There is no news of sockets or connections, so only a burst
+// shares an answer.
 bool DeviceGate::may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet,
                                   RunTime now) {
+  constexpr Nanos kAskEvery = std::chrono::milliseconds{1};
   if (now >= intercepted_until_) {
     intercepted_.clear();
-    marks_.clear();
-    intercepted_until_ = now + kLengthOfBurst;
+    intercepted_until_ = now + kAskEvery;
   }
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
   if (is_new) {
@@ -123,14 +119,13 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   if (!is_for_lan(packet)) routed.destination = receiver_behind_nat(*ip, packet);
   if (!lan_place_at(routed.destination)) return {};
   const auto dscp = static_cast<char>(ip->traffic_class >> 2);
-  FlowsRoute& known = routes_[flow_of(routed, packet) + dscp];
-  if (known.is_doubted && now >= known.asked + kLengthOfBurst)
-    known = {route_of(sandbox_, link_, routed), now};
+  const auto [route, is_new] = routes_.try_emplace(flow_of(routed, packet) + dscp);
+  if (is_new) route->second = route_of(sandbox_, link_, routed);
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
-  Verdict verdict = judge_by_route(known.route, bytes, now);
-  known.is_doubted = verdict.refusal != Detail::kNone || verdict.search;
-  return known.is_doubted && !may_go_elsewhere(*ip, routed, packet, now) ? verdict : Verdict{};
+  Verdict verdict = judge_by_route(route->second, bytes, now);
+  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
+  return may_go_elsewhere(*ip, routed, packet, now) ? Verdict{} : verdict;
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t bytes, RunTime now) {

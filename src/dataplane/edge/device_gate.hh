@@ -56,12 +56,6 @@ class DeviceGate {
     Detail if_unanswered = Detail::kNone;
   };
 
-  struct FlowsRoute {
-    RouteTaken route;
-    RunTime asked = RunTime::min();
-    bool is_doubted = true;  // Unless its last packet was sure to arrive.
-  };
-
   bool is_device(uint32_t place) const {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
@@ -96,7 +90,7 @@ class DeviceGate {
   std::map<size_t, Prospect> prospects_;
   std::map<size_t, std::shared_ptr<NeighbourSearch>> searches_;
   // Both by flow_of().
-  std::map<std::string, FlowsRoute> routes_;
+  std::map<std::string, RouteTaken> routes_;
   std::map<std::string, bool> intercepted_;
   std::map<IpVersion, std::set<uint32_t>> marks_;  // In the endpoint's rules.
   RunTime found_until_{}, intercepted_until_{};
