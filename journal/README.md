@@ -57,6 +57,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Reading users' files without changing stored scenarios](reading-users-files.md) | Files from spreadsheets and other emulators, and format 2 |
 | [Reading files as they are meant](reading-files-as-meant.md) | Units in headings, a track's speed limits, and format 3 |
 | [Logs as they were recorded](logs-as-they-were-recorded.md) | Empty columns, holes, stray fixes, files of one drive, and format 4 |
+| [Logs as they are stated](logs-as-stated.md) | One rule for holes, times of arrival, and files that end before the run |
 | [One migration for earlier scenario formats](one-migration.md) | Waivers in place of tests of a number, and why inputs are not stored as parsed |
 | [Knowing which files are skein's](replacing-files.md) | What `--out` may replace |
 | [Keeping a saved result's values](saved-values.md) | What had changed between releases, and why the stored summary wins |

@@ -529,3 +529,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A run that real packets overloaded was told to stop other work](real-overload-blamed-on-other-work.md)
 - [The live view's loss counted only packets that had ended](live-loss-counts-only-ended-packets.md)
 - [`handovers.csv` had more rows than the summary counted](handovers-table-outruns-the-summary.md)
+- [A jittery log of pings lost nothing](jittery-ping-log-loses-nothing.md)
+- [A ping log's spikes vanished](ping-logs-spikes-vanish.md)
+- [A log or a track that ended before the run held in silence](log-ends-before-the-run.md)
+- [A GeoJSON or NMEA track was told to add a header](track-format-told-to-add-a-header.md)

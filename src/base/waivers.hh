@@ -29,6 +29,7 @@ enum class Flaw : uint8_t {
   kInnerWeight,
 
   kLateStart,
+  kEarlyEnd,
   kClockLeap,
   kSeveralSubjects,
   kOutOfStep,
@@ -85,6 +86,7 @@ enum class Rule : uint8_t {
   kPingsAsDue,        // A ping that was due while the link was up is missed, whatever rows lie between.
   kWholeGroundDelay,  // Until a trace's first delay, a ground link's own includes the least of any link.
   kQueueOfLastRow,    // A trace's last rate sizes the queue once it holds, and counts in no mean.
+  kLogsAsStated,      // Holes go by sequence numbers or one step, and delays count from their sending.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
   kTagsInFilter,   // [DTC] is that text, if a name holds it.

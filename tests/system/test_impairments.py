@@ -176,7 +176,7 @@ def test_a_moving_endpoint_has_the_path_of_the_place_that_it_is_at(skein):
     def flight(altitude_km):
         rows = f"0,50,-60,{altitude_km}\n150,50,-60,{altitude_km}\n600,50,0,{altitude_km}\n"
         (skein.folder / "flight.csv").write_text("time_s,lat,lon,altitude_km\n" + rows)
-        return delays_ms(track="flight.csv")
+        return delays_ms(track="flight.csv", track_end="hold")
 
     low = flight(0)
     assert low[:9] == pytest.approx(delays_ms(lat=50, lon=-60)[:9], abs=1e-5)

@@ -35,7 +35,7 @@ class Case:
             rows = "".join(f"{time // MS},{kbps}\n" for time, kbps in self.steps)
             (skein.folder / "link.csv").write_text("time_ms,rate_kbps\n" + rows)
             del user["up_rate"], user["down_rate"]
-            user["trace"] = "link.csv"
+            user |= {"trace": "link.csv", "trace_holes": "hold", "trace_end": "hold"}
         self.settings = world(
             user,
             seed=seed,

@@ -121,4 +121,18 @@ void reject_late_start(InputFile& file, Nanos start, Nanos run_end) {
                   to_seconds(start), to_seconds(run_end)));
 }
 
+FileEnd read_file_end(Section& section, std::string_view key) {
+  if (!section.has(key)) return FileEnd::kUnstated;
+  return section.choice(key, {"hold", "repeat"}) == 0 ? FileEnd::kHold : FileEnd::kRepeat;
+}
+
+void reject_early_end(Reading& reading, const std::string& file_name, std::string_view key, Nanos end,
+                      Nanos run_end) {
+  reading.reject(
+      Flaw::kEarlyEnd,
+      fmt::format(
+          R"({}: this ends at {:g} s, and the run needs it until {:g} s; shorten the run, or set {} = "hold" or "repeat")",
+          file_name, to_seconds(end), to_seconds(run_end), key));
+}
+
 }  // namespace skein

@@ -3,13 +3,14 @@
 #include "model/scenario/drawn_time.hh"
 #include "model/scenario/reading.hh"
 
-// Where in an endpoint's track and trace the run starts.
+// Where in an endpoint's track and trace the run starts, and whether they last until its end.
 namespace skein {
 
 struct FileStart {
   DrawnTime offset;
   bool is_given = false;
   std::optional<DatedFile> dated;
+  std::string name;  // Of a track's file.
 };
 
 // What the files of all an endpoint's links have in common.
@@ -32,5 +33,13 @@ void compare_with_other_endpoints(Reading& reading, const FileStart& start);
 
 void check_offset(const Section& section, std::string_view key, const DrawnTime& offset, Nanos length);
 void reject_late_start(InputFile& file, Nanos start, Nanos run_end);
+
+enum class FileEnd : uint8_t { kUnstated, kHold, kRepeat };
+
+// Reads `track_end` or `trace_end`.
+FileEnd read_file_end(Section& section, std::string_view key);
+// Both times are the file's.
+void reject_early_end(Reading& reading, const std::string& file_name, std::string_view key, Nanos end,
+                      Nanos run_end);
 
 }  // namespace skein

@@ -25,11 +25,11 @@ Words joined(Words some, const Words& more) {
 
 Words keys_only_of_ground() { return {"rate", "delay", "jitter", "gateway", "pop"}; }
 Words keys_of_any_link() {
-  return with_management_keys({"name",           "ground",      "mtu",       "trace",      "trace_offset",
-                               "trace_holes",    "notice_gaps", "up_rate",   "down_rate",  "queue",
-                               "up_queue",       "down_queue",  "burst",     "up_jitter",  "down_jitter",
-                               "loss",           "up_loss",     "down_loss", "loss_burst", "up_loss_burst",
-                               "down_loss_burst"});
+  return with_management_keys({"name",        "ground",     "mtu",           "trace",          "trace_offset",
+                               "trace_holes", "trace_step", "trace_times",   "trace_end",      "notice_gaps",
+                               "up_rate",     "down_rate",  "queue",         "up_queue",       "down_queue",
+                               "burst",       "up_jitter",  "down_jitter",   "loss",           "up_loss",
+                               "down_loss",   "loss_burst", "up_loss_burst", "down_loss_burst"});
 }
 Words keys_only_of_dish() {
   Words keys = with_terminal_keys({"handover", "shells", "avoid"});

@@ -27,7 +27,9 @@ StepSeries::Step StepSeries::at(RunTime time) const {
   const auto next =
       static_cast<size_t>(std::ranges::upper_bound(steps_->starts, in_round) - steps_->starts.begin());
   const RunTime last_end = period_ > Nanos{0} ? round + period_ : kNever;
-  return {steps_->values[next - 1], round + steps_->starts[next - 1],
+  const Nanos unmeasured = since_start > in_round ? measured_from_ : Nanos{0};
+  if (in_round < unmeasured) return {steps_->values.back(), round, round + unmeasured};
+  return {steps_->values[next - 1], round + std::max(steps_->starts[next - 1], unmeasured),
           next < steps_->starts.size() ? round + steps_->starts[next] : last_end};
 }
 

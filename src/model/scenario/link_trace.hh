@@ -21,12 +21,13 @@ class StepSeries {
   void add(Nanos start, double value);
   // In place of the first add(): nothing was measured before `until`. The value is only for means.
   void stand_in(double value, Nanos until);
-  // Otherwise the last value holds for ever.
+  // Otherwise the last value holds for ever. In later rounds it takes the place of a stand-in.
   void repeat_after(Nanos period) { period_ = period; }
   // Run time 0 is then so far into the series.
   void start_at(Nanos offset) { offset_ = offset; }
 
   bool empty() const { return !steps_; }
+  bool varies() const { return !empty() && (steps_->values.size() > 1); }
   bool has_stand_in() const { return measured_from_ > Nanos{0}; }
   // A logger's first row is seldom at 0 exactly.
   bool holds_throughout() const { return !empty() && measured_from_ <= std::chrono::milliseconds{100}; }

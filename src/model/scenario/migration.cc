@@ -127,7 +127,12 @@ std::vector<FormatStep> format_steps(int own) {
         {kWholeGroundDelay, ""},
         {kLongWaitsKeepRoom, ""},
         {kQueueOfLastRow, "the run outlasts a trace, so the size of its queue depends on duration" + kept}}},
-      {11, {kSprayedUsers}, {{kBegunIsSent, ""}, {kLossTakesTerminalsQueues, ""}}},
+      {11,
+       {kSprayedUsers, kEarlyEnd},
+       {{kBegunIsSent, ""},
+        {kLossTakesTerminalsQueues, ""},
+        {kLogsAsStated, "its holes are guessed from its pace, and its times are those of sending" + kept}},
+       {"seq", "seqno"}},
   };
 }
 

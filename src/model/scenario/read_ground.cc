@@ -152,9 +152,11 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   reading.gateways.check_unused(endpoint.name, section.origin("name"));
   host_names.add(lower_case(endpoint.name), section.origin("name"));
   reading.endpoints.add(endpoint.name, section.origin("name"));
-  if (!section.has("track")) section.forbid({"track_offset"}, "this is for a track; add track, or remove it");
+  if (!section.has("track"))
+    section.forbid({"track_offset", "track_end"}, "this is for a track; add track, or remove it");
   if (!section.has("trace"))
-    section.forbid({"trace_offset", "trace_holes"}, "this is for a trace; add trace, or remove it");
+    section.forbid({"trace_offset", "trace_holes", "trace_step", "trace_times", "trace_end"},
+                   "this is for a trace; add trace, or remove it");
   if (section.has("gateway") || section.has("pop")) {
     section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover", "links", "shells",
                                        "notice_gaps"}),
@@ -232,11 +234,12 @@ void read_ground(Reading& reading) {
                       fibre.flag("between_servers", false)};
   }
   Names host_names{"endpoint"};  // They resolve in any letter case.
-  const Words endpoint_keys = with_stack_keys(
-      with_terminal_keys({"name",         "lat",    "lon",          "city",        "gateway",     "pop",
-                          "ground_delay", "host",   "devices",      "nat",         "notices_of",  "track",
-                          "track_offset", "trace",  "trace_offset", "trace_holes", "notice_gaps", "handover",
-                          "links",        "shells", "satellite",    "board_delay"}));
+  const Words endpoint_keys = with_stack_keys(with_terminal_keys(
+      {"name",         "lat",        "lon",          "city",        "gateway",    "pop",
+       "ground_delay", "host",       "devices",      "nat",         "notices_of", "track",
+       "track_offset", "trace",      "trace_offset", "trace_holes", "trace_step", "trace_times",
+       "trace_end",    "track_end",  "notice_gaps",  "handover",    "links",      "shells",
+       "satellite",    "board_delay"}));
   SatellitePatterns satellites{scenario};
   std::vector<LinkReader> link_readers;
   std::vector<Section*> endpoints;  // The entry of each.

@@ -26,6 +26,13 @@ struct BothWays {
   std::optional<DateSpan> dates;
   std::shared_ptr<const std::vector<Hole>> holes;
   std::vector<std::string> headings;
+  bool is_log = false;  // See trace_log.hh.
+  // Of the column that ends first, unless each has only one value.
+  struct End {
+    Nanos time{0}, overdue{0};
+  };
+  std::optional<End> end;
+  Nanos period{0};  // Until the last column's end.
 };
 
 // A track or a trace that has dates.

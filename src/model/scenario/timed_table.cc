@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <regex>
 #include <tuple>
 
 #include "base/errors.hh"
@@ -92,6 +93,17 @@ std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& column
 }
 
 }  // namespace
+
+void refuse_other_format(const InputFile& file, std::string_view taken) {
+  static const std::regex json{R"(^(\[\s*)*(\{\s*"[^"]*"\s*:|\[\s*\[))"};
+  static const std::regex nmea{R"((^|\n)\$[A-Z]{2}(GGA|RMC|GLL),)"};
+  const std::string start{trimmed(plain_text(file.bytes, file.name)).substr(0, 2000)};
+  for (const auto& [pattern, format] : {std::pair{&json, "JSON or GeoJSON"}, std::pair{&nmea, "NMEA"}}) {
+    if (std::regex_search(start, *pattern))
+      throw InputError(
+          fmt::format("{} is {}, which is not read here; convert it to {}", file.name, format, taken));
+  }
+}
 
 TimedTable::TimedTable(InputFile& file, std::vector<Column> columns, const Subjects& subjects)
     : file_(file),

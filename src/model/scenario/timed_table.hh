@@ -78,4 +78,7 @@ class TimedTable {
   bool is_unix_time_ = false;     // By the size of its numbers alone.
 };
 
+// Names a format that holds no table, such as JSON, and those that are `taken`. Throws InputError.
+void refuse_other_format(const InputFile& file, std::string_view taken);
+
 }  // namespace skein

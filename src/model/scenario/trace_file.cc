@@ -12,7 +12,9 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/read_obstructions.hh"
+#include "model/scenario/trace_log.hh"
 #include "model/scenario/trace_table.hh"
+#include "model/scenario/track_end.hh"
 #include "model/scenario/track_file.hh"
 #include "model/scenario/undone_settings.hh"
 
@@ -115,43 +117,12 @@ BothWays parse_delays(InputFile& file, Nanos step) {
 BothWays read_table_trace(Reading& reading, Section& section, const TerminalSettings& own, Nanos run_end) {
   const Untraced up{own.up.rate_bps + own.up_noise.rate_spread_bps / 2, own.up_noise.loss};
   const Untraced down{own.down.rate_bps + own.down_noise.rate_spread_bps / 2, own.down_noise.loss};
-  const bool has_outages =
-      section.has("trace_holes") && section.choice("trace_holes", {"hold", "outage"}) == 1;
-  return read_shared(
-      reading, section, "trace",
-      fmt::format("table {} {} {} {} {}", up.rate_bps, up.loss, down.rate_bps, down.loss, has_outages),
-      run_end, [&](InputFile& file) { return parse_csv_trace(file, up, down, has_outages); });
-}
-
-// Only the user knows whether the link or the logger was down. A range of offsets is judged whole, so that no
-// seed of a sweep is refused alone.
-void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offset, bool is_drawn) {
-  const Nanos from = is_drawn ? Nanos{0} : offset.time, to = offset.most + reading.scenario.duration;
-  const Hole* longest = nullptr;
-  size_t count = 0;
-  Nanos missing{0};
-  for (const Hole& hole : *trace.holes) {
-    if (hole.end <= from || hole.start >= to) continue;
-    ++count;
-    missing += std::min(hole.end, to) - std::max(hole.start, from);
-    if (longest == nullptr || hole.end - hole.start > longest->end - longest->start) longest = &hole;
-  }
-  if (longest == nullptr) return;
-  InputFile file{trace.file_name, {}, reading.scenario.waivers};
-  const std::string problem = fmt::format(
-      R"(its rows come every {:g} s, but leave {}, of {:g} s after line {}; set trace_holes = "outage" if the )"
-      R"(link was down, or "hold" to keep the row before)",
-      to_seconds(longest->usual_step),
-      count == 1 ? "a hole" : fmt::format("{} holes, with the longest", count),
-      to_seconds(longest->end - longest->start), longest->line);
-  if (longest->is_long()) {
-    file.reject(trace.dates ? Flaw::kLongHole : Flaw::kLongHoleWithoutDates, problem);
-  } else if (longest->is_in_steady_log && missing >= std::max(3 * longest->usual_step, (to - from) / 1000)) {
-    file.reject(Flaw::kShortHole, problem);
-  } else {
-    file.warn(problem);
-  }
-  reading.warn(file.warnings.front());
+  const LogKeys keys = read_log_keys(reading, section);
+  return read_shared(reading, section, "trace",
+                     fmt::format("table {} {} {} {} {} {} {}", up.rate_bps, up.loss, down.rate_bps, down.loss,
+                                 fmt::underlying(keys.holes), fmt::underlying(keys.times),
+                                 keys.step.value_or(Nanos{0}).count()),
+                     run_end, [&](InputFile& file) { return parse_trace(file, up, down, keys); });
 }
 
 BothWays read_line_traces(Reading& reading, Section& section, Nanos run_end) {
@@ -179,6 +150,7 @@ BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint
   const Nanos run_end = start.offset.time + reading.scenario.duration;
   if (!section.has_text("trace")) {
     section.forbid({"trace_holes"}, "only a table has holes; remove this");
+    section.forbid(keys_of_log(), "this is for a table, and these formats repeat; remove it");
     return read_line_traces(reading, section.table("trace", {"up", "down", "delay", "delay_step"}), run_end);
   }
   BothWays trace = read_table_trace(reading, section, endpoint.settings, run_end);
@@ -228,8 +200,7 @@ void follow_trace(Reading& reading, const Section& place, Section& section, Both
                     both.headings.empty() ? "" : " under " + listed_excerpts(both.headings)));
   }
   shift_trace(section, offset, both);
-  if (both.holes && !section.has("trace_holes"))
-    check_holes(reading, both, offset, section.is_list("trace_offset"));
+  if (section.has_text("trace")) cover_run(reading, section, offset, both);
 
   TerminalSettings& settings = endpoint.settings;
   if (has_delays) {
@@ -279,25 +250,30 @@ void read_notice_gaps(Section& section, Endpoint& endpoint) {
   endpoint.least_noticed_gap = section.time("notice_gaps", {Dimension::kTime, "1 ms", "60 s"});
 }
 
+Nanos orbit_span(const Scenario& scenario) {
+  return scenario.time.orbit_time(RunTime{scenario.duration}) - scenario.time.orbit_time(RunTime{});
+}
+
 std::vector<Waypoint> read_track(Reading& reading, Section& section, const SharedStart& shared,
                                  FileStart& start) {
   section.forbid({"lat", "lon", "city"}, "track gives the place already; keep one or the other");
-  const TimeSettings& time = reading.scenario.time;
-  const Nanos run_end = time.orbit_time(RunTime{reading.scenario.duration}) - time.orbit_time(RunTime{});
+  const Nanos run_end = orbit_span(reading.scenario);
   start = read_file_start(reading.scenario, section, "track_offset", shared);
   return reading.read_file(section, "track", [&](InputFile& file) {
     FileTrack track = parse_track(file);
     // Under a frozen sky every track stands still.
     if (run_end > Nanos{0}) reject_late_start(file, track.points.front().time, start.offset.time + run_end);
+    start.name = file.name;
     if (track.dates) start.dated = {file.name, *track.dates};
     return std::move(track.points);
   });
 }
 
-void start_on_track(const Reading& reading, const Section& section, const DrawnTime& offset,
+void start_on_track(Reading& reading, Section& section, const std::string& file_name, const DrawnTime& offset,
                     Endpoint& endpoint) {
   endpoint.place = endpoint.track.front().place;
   check_offset(section, "track_offset", offset, endpoint.track.back().time);
+  cover_run(reading, section, file_name, offset.most + orbit_span(reading.scenario), endpoint.track);
   if (offset.time == Nanos{0}) return;
   for (Waypoint& point : endpoint.track) point.time -= offset.time;
   const EarthModel earth = reading.scenario.earth;
@@ -336,7 +312,7 @@ void read_place_and_link(Reading& reading, Section& place, Section& section,
   }
   if (section.has("notice_gaps")) read_notice_gaps(section, endpoint);
   move_on(track_start, shared);
-  if (!endpoint.track.empty()) start_on_track(reading, section, track_start.offset, endpoint);
+  if (!endpoint.track.empty()) start_on_track(reading, place, track_start.name, track_start.offset, endpoint);
   compare_with_other_endpoints(reading, track_start.dated ? track_start : trace_start);
 }
 

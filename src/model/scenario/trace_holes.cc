@@ -1,159 +1,61 @@
 #include "model/scenario/trace_holes.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <map>
 
 namespace skein {
-namespace {
 
-// A short table without dates may have been typed, with a row for each change.
-constexpr size_t kMostTypedRows = 20;
-
-Nanos step_at_percentile(std::span<const Nanos> sorted, size_t percent) {
-  return sorted[(sorted.size() - 1) * percent / 100];
+Nanos step_between(const Sample& before, const Sample& after) {
+  return (after.time - before.time) / (after.number.value_or(1) - before.number.value_or(0));
 }
 
-bool are_steady(std::span<const Nanos> sorted) {
-  const Nanos median = step_at_percentile(sorted, 50);
-  const auto near_median = std::ranges::count_if(
-      sorted, [&](Nanos step) { return std::chrono::abs(step - median) <= median / 2; });
-  return sorted.size() > 2 && 3 * near_median >= 2 * std::ssize(sorted);
-}
-
-}  // namespace
-
-bool Hole::is_long() const {
-  return is_in_steady_log && end - start >= std::max<Nanos>(std::chrono::seconds{1}, 3 * usual_step);
-}
-
-std::vector<Nanos> HoleFinder::sorted_steps() const {
+Nanos median_step(std::span<const Sample> column) {
+  if (column.size() < 2) return Nanos{0};
   std::vector<Nanos> steps;
-  std::optional<Nanos> last;
-  for (const Entry& row : rows_) {
-    if (!row.sets_pace) continue;
-    if (last) steps.push_back(row.time - *last);
-    last = row.time;
-  }
-  std::ranges::sort(steps);
-  return steps;
+  for (size_t at = 1; at < column.size(); ++at) steps.push_back(step_between(column[at - 1], column[at]));
+  const auto middle = steps.begin() + (std::ssize(steps) - 1) / 2;
+  std::ranges::nth_element(steps, middle);
+  return *middle;
 }
 
-std::optional<Nanos> HoleFinder::hidden_pace() const {
-  const std::vector<Nanos> steps = sorted_steps();
-  if (steps.size() < kMostTypedRows) return std::nullopt;
-  const Nanos short_step = step_at_percentile(steps, 5);
-  const Nanos pace =
-      step_at_percentile({steps.begin(), std::ranges::upper_bound(steps, short_step + short_step / 2)}, 50);
-  if (pace <= Nanos{0} || (are_steady(steps) && step_at_percentile(steps, 50) - pace < pace / 2))
-    return std::nullopt;
-  std::map<int64_t, size_t> of_multiple;
-  size_t in_pace = 0, most = 0;
-  for (const Nanos step : steps) {
-    const Nanos over = step % pace;
-    if (std::min(over, pace - over) > pace / 4) continue;
-    ++in_pace;
-    most = std::max(most, ++of_multiple[step / pace + (over > pace / 2 ? 1 : 0)]);
-  }
-  return 10 * in_pace >= 9 * steps.size() && 2 * of_multiple[1] >= most ? std::optional{pace} : std::nullopt;
+bool keeps_step(std::span<const Sample> column, Nanos step) {
+  size_t kept = 0;
+  for (size_t at = 1; at < column.size(); ++at)
+    kept += std::chrono::abs(step_between(column[at - 1], column[at]) - step) <= step / 4 ? 1 : 0;
+  return 2 * kept >= column.size();
 }
 
-std::optional<Nanos> HoleFinder::merged_pace() const {
-  HoleFinder fastest;
-  for (unsigned bit = 1; bit <= UINT8_MAX; bit *= 2) {
-    HoleFinder own;
-    for (const Entry& row : rows_)
-      if ((row.filled & bit) != 0) own.add(row);
-    if (own.rows_.size() > fastest.rows_.size()) fastest = std::move(own);
-  }
-  const auto with_values = std::ranges::count_if(rows_, [](const Entry& row) { return row.filled != 0; });
-  if (5 * std::ssize(fastest.rows_) > 4 * with_values) return std::nullopt;
-  if (const std::optional<Nanos> pace = fastest.hidden_pace()) return pace;
-  const std::vector<Nanos> steps = fastest.sorted_steps();
-  if (steps.empty() || !are_steady(steps)) return std::nullopt;
-  return step_at_percentile(steps, 50);
-}
-
-void HoleFinder::heed_working_ways() {
-  for (Entry& row : rows_) {
-    if (row.kind == Row::kDown && row.has_working_way) row.kind = Row::kWorking;
-  }
-}
-
-std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) const {
-  const std::vector<Nanos> steps = sorted_steps();
-  if (steps.size() < 2) return {};
-  const bool is_steady = pace || are_steady(steps);
-  if (!is_steady && !is_dated) return {};
-  const Nanos usual = pace.value_or(step_at_percentile(steps, is_steady ? 50 : 90));
-  const bool is_log = is_steady && (is_dated || rows_.size() > kMostTypedRows);
-  // In a steady log one row is missing, though its neighbours may be a little off their times.
-  const double least_s = to_seconds(usual) * (is_steady ? 1.75 : 10);
-
-  std::vector<Hole> found;
-  const Entry* last = nullptr;
-  for (const Entry& row : rows_) {
-    if (row.kind == Row::kEmpty) continue;
-    if (last == nullptr && &row != &rows_.front())
-      found.push_back({rows_.front().time, row.time, usual, rows_.front().line, false, is_log});
-    if (last != nullptr && last->kind == Row::kWorking && to_seconds(row.time - last->time) > least_s &&
-        !(last + 1 == &row && last->ping_number && row.ping_number == *last->ping_number + 1))
-      found.push_back({last->time + usual, row.time, usual, last->line, false, is_log});
-    last = &row;
-  }
-  if (last != nullptr && last != &rows_.back() && last->kind == Row::kWorking)
-    found.push_back({last->time + usual, rows_.back().time + usual, usual, last->line, true, is_log});
-  return found;
-}
-
-// A ping that was due while the link was down tells nothing. Any other makes a hole from when the link came
-// up until the next is due.
-void HoleFinder::add_missed_pings(const Hole& gap, std::vector<Hole>& found) const {
-  const Nanos step = gap.usual_step;
-  const auto is_down = [](const Entry& row) { return row.kind == Row::kDown; };
-  const auto is_up = [](const Entry& row) { return row.kind == Row::kWorking; };
-  const auto last = std::ranges::lower_bound(rows_, gap.end, {}, &Entry::time);
-  auto row = std::prev(std::ranges::upper_bound(rows_, gap.start, {}, &Entry::time));
-  while (row != rows_.begin() && row->kind == Row::kEmpty) --row;
-  while (row < last && (row = std::find_if(row, last, is_up)) != last) {
-    Hole hole = gap;
-    hole.start = std::max(row->time, gap.start);
-    row = std::find_if(row, last, is_down);
-    const Nanos up_until = row == last ? gap.end : row->time;
-    // The ping that ends the gap may be a little late.
-    const Nanos last_due =
-        gap.start + (std::min(up_until, gap.end - step / 2) - Nanos{1} - gap.start) / step * step;
-    if (last_due < hole.start) continue;
-    if (row != last) hole.end = std::min(gap.end, std::max(up_until, last_due + step));
-    hole.is_last &= row == last;
-    if (!found.empty() && found.back().end >= hole.start) {
-      hole.start = found.back().start;
-      found.pop_back();
+std::vector<Hole> holes_in(std::span<const Sample> column, Nanos step) {
+  std::vector<Hole> holes;
+  for (size_t at = 1; at < column.size(); ++at) {
+    const Sample &before = column[at - 1], &after = column[at];
+    if (before.number ? after.number > *before.number + 1 : after.time - before.time > overdue_after(step)) {
+      const Nanos due = before.time + (before.number ? step_between(before, after) : step);
+      holes.push_back({due, after.time, step, before.line});
     }
-    found.push_back(hole);
   }
+  return holes;
 }
 
-std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated, bool as_due) const {
-  HoleFinder pings;
-  bool some_lack = false;
-  for (Entry row : rows_) {
-    some_lack |= row.lacks_ping && row.kind == Row::kWorking;
-    row.sets_pace = !row.lacks_ping && row.kind != Row::kEmpty;
-    if (as_due && row.kind == Row::kDown) row.kind = Row::kWorking;
-    // Other rows only tell when the link goes down or comes back, and when the log starts and ends.
-    const bool is_turn = row.lacks_ping && (pings.rows_.empty() || row.kind != pings.rows_.back().kind);
-    if (row.sets_pace || is_turn || row.line == rows_.back().line) pings.add(row);
+void join_holes(std::vector<Hole>& holes) {
+  std::ranges::stable_sort(holes, {}, &Hole::start);
+  std::vector<Hole> joined;
+  for (const Hole& hole : holes) {
+    if (joined.empty() || joined.back().end < hole.start) joined.push_back(hole);
+    joined.back().end = std::max(joined.back().end, hole.end);
+    joined.back().is_last |= hole.is_last;
   }
-  if (!some_lack) return {};
-  std::vector<Hole> found = pings.holes(is_dated, pings.hidden_pace());
-  // No answer came before such a one.
-  if (const Entry& first = pings.rows_.front();
-      !found.empty() && first.lacks_ping && found.front().line == first.line)
-    found.front().start = first.time;
-  if (!as_due) return found;
-  std::vector<Hole> missed;
-  for (const Hole& gap : found) add_missed_pings(gap, missed);
-  return missed;
+  holes = std::move(joined);
+}
+
+std::string told_holes(const Hole& longest, size_t count) {
+  return fmt::format(
+      R"(its rows come every {:g} s, but leave {}, of {:g} s after line {}; set trace_holes = "outage" if the )"
+      R"(link was down, or "hold" to keep the row before)",
+      to_seconds(longest.usual_step),
+      count == 1 ? "a hole" : fmt::format("{} holes, with the longest", count),
+      to_seconds(longest.end - longest.start), longest.line);
 }
 
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes) {

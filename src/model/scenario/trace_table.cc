@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/migration_holes.hh"
 #include "model/scenario/timed_table.hh"
 
 namespace skein {
@@ -28,6 +31,7 @@ TimedTable open_trace_table(InputFile& file) {
         R"({} has no header; for Mahimahi's format, write trace = {{ up = "FILE", down = "FILE" }})",
         file.name));
   }
+  refuse_other_format(file, "a table, or what ping -D prints");
   const auto rates = [](Words names) {
     return TimedTable::Column{.names = std::move(names),
                               .range = {Dimension::kRate, "0 bit/s", "100 Tbit/s"},
@@ -44,7 +48,7 @@ TimedTable open_trace_table(InputFile& file) {
            {{"up_loss"}, kShares},
            {{"down_loss"}, kShares},
            {{"rtt", "round_trip", "ping"}, kDelays},
-           {.names = {"icmp_seq"}, .range = kShares, .is_spare = true}},
+           {.names = {"icmp_seq", "seq", "seqno"}, .range = kShares, .is_spare = true}},
           kLinks};
 }
 
@@ -77,7 +81,7 @@ class TraceRows {
  public:
   explicit TraceRows(InputFile& file) : file_(file), table_(open_trace_table(file)) {}
 
-  BothWays read(Untraced up, Untraced down, bool holes_are_outages) {
+  BothWays read(Untraced up, Untraced down, const LogKeys& keys) {
     BothWays trace;
     const size_t delay = delay_column();
     std::array<TraceLane, 6> lanes{{{&trace.up.rate_bps, kRates, kRates + 1, up.rate_bps},
@@ -86,75 +90,107 @@ class TraceRows {
                                     {&trace.down.delay_ns, delay, kOneWayDelays + 2},
                                     {&trace.up.loss, kLosses, kLosses + 1, up.loss},
                                     {&trace.down.loss, kLosses, kLosses + 2, down.loss}}};
-    HoleFinder holes;
     if (table_.has(kPingNumber)) table_.count_as_used(table_.heading(kPingNumber));
+    log_.others.resize(lanes.size());
     for (std::optional<Nanos> last; table_.next(); last = table_.time()) {
       if (!last) trace.start = table_.time();
-      if (last == table_.time()) table_.fail("this time is not after the row before; give each time once");
+      // Replies may arrive together.
+      if (last == table_.time() && (!as_stated_ || !table_.is_filled(kPingNumber)))
+        table_.fail("this time is not after the row before; give each time once");
       has_round_trip_ = false;
       uint8_t filled = 0;
       for (TraceLane& lane : lanes)
         filled = static_cast<uint8_t>(2 * filled + (add(lane, trace.start) ? 1 : 0));
-      const bool has_value = filled != 0;
-      const bool is_down = std::ranges::any_of(lanes, &TraceLane::is_down);
-      using Row = HoleFinder::Row;
-      const bool lacks_ping = has_value && delay == kRoundTrip && !has_round_trip_;
-      holes.add({table_.time(), table_.line(),
-                 !has_value ? Row::kEmpty
-                 : is_down  ? Row::kDown
-                            : Row::kWorking,
-                 lacks_ping, parse_number(table_.text(kPingNumber)), true, has_working_way(lanes), filled});
-      if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
+      note_row(lanes, filled);
+      if (!as_stated_) note_earlier_row(lanes, filled);
     }
+    std::erase_if(log_.others, [](const std::vector<Sample>& column) { return column.empty(); });
     for (LinkTrace* const way : {&trace.up, &trace.down}) way->replaces_loss = way->loss.holds_throughout();
     if (lanes[0].has_shares) trace.up.mean_share = trace.up.rate_bps.mean();
     if (lanes[1].has_shares) trace.down.mean_share = trace.down.rate_bps.mean();
-    const std::vector<Hole> unanswered =
-        trace.up.delay_ns.empty() ? std::vector<Hole>{} : holes_of_pings(holes);
-    if (holes_are_outages && !unanswered.empty() && file_.applies(Rule::kHolesOfPings)) {
-      trace.up.loss = with_outages(trace.up.loss, up.loss, unanswered);
-      trace.down.loss = with_outages(trace.down.loss, down.loss, unanswered);
-    } else {
-      warn_of_unanswered(unanswered);
-    }
-    report();
-    if (const double longest = std::max(trace.up.delay_ns.greatest(), trace.down.delay_ns.greatest());
-        longest > 0 && longest < 1e6)
-      file_.warn("every delay is under 1 ms, which no path is; check their unit");
     trace.dates = table_.dates();
-    // Any other table may have a row only where something changes.
-    std::optional<Nanos> pace = holes_are_outages || (delay == kRoundTrip && !trace.up.delay_ns.empty())
-                                    ? holes.hidden_pace()
-                                    : std::nullopt;
-    if (pace && !file_.applies(Rule::kPaceOfLossyLogs)) pace.reset();
-    trace.holes = std::make_shared<const std::vector<Hole>>(holes_of_rows(holes, pace));
     for (const ColumnSurvey& column : table_.survey()) trace.headings.push_back(column.heading);
+    if (as_stated_) {
+      report(trace);
+      read_as_log(file_, std::move(log_), keys, trace);
+    } else {
+      read_as_earlier_log(up, down, keys, delay == kRoundTrip, trace);
+    }
     return trace;
   }
 
  private:
-  std::vector<Hole> holes_of_pings(const HoleFinder& finder) {
-    const bool is_dated = table_.dates().has_value();
-    std::vector<Hole> as_due = finder.holes_of_pings(is_dated, true),
-                      plain = finder.holes_of_pings(is_dated, false);
-    const bool may_differ = file_.follows(Rule::kHolesOfPings) && as_due != plain;
-    return may_differ && file_.applies(Rule::kPingsAsDue) ? std::move(as_due) : std::move(plain);
-  }
-
-  std::vector<Hole> holes_of_rows(HoleFinder& finder, std::optional<Nanos> pace) {
-    const bool is_dated = table_.dates().has_value();
-    std::vector<Hole> found = finder.holes(is_dated, pace);
-    if (const std::optional<Nanos> own = found.empty() ? std::nullopt : finder.merged_pace()) {
-      if (std::vector<Hole> fewer = finder.holes(is_dated, own);
-          fewer.size() < found.size() && file_.applies(Rule::kPaceOfMergedLogs)) {
-        found = std::move(fewer);
-        pace = own;
+  // `filled` has a bit for each lane that the row has a value for, with the first lane's highest.
+  void note_row(std::span<const TraceLane> lanes, uint8_t filled) {
+    const Sample row{table_.time(), table_.line()};
+    if (log_.count++ == 0) log_.first = row;
+    log_.last = row;
+    Ping ping{row};
+    for (size_t at = 0; at < lanes.size(); ++at) {
+      if ((filled >> (lanes.size() - 1 - at) & 1) == 0) continue;
+      if (lanes[at].one_way == kOneWayDelays + 1) {
+        ping.up_ns = lanes[at].latest;
+      } else if (lanes[at].one_way == kOneWayDelays + 2) {
+        ping.down_ns = lanes[at].latest;
+      } else {
+        log_.others[at].push_back(row);
       }
     }
-    finder.heed_working_ways();
-    std::vector<Hole> all = finder.holes(is_dated, pace);
-    return all.size() > found.size() && file_.applies(Rule::kHolesOfOneWay) ? std::move(all)
-                                                                            : std::move(found);
+    const double flight_ns = ping.up_ns.value_or(0) + ping.down_ns.value_or(0);
+    ping.flight = Nanos{std::llround(table_.text(kOneWayDelays).empty() ? flight_ns : flight_ns / 2)};
+    const std::string_view text = table_.text(kPingNumber);
+    if (const double number = parse_number(text).value_or(-1);
+        number >= 0 && number < 1e10 && number == std::floor(number)) {
+      ping.number = std::llround(number);
+    } else if (as_stated_ && !text.empty()) {
+      table_.fail(fmt::format("{} is not a sequence number; write a whole number", excerpt(text)));
+    }
+    if (ping.number || ping.is_answered()) log_.pings.push_back(ping);
+  }
+
+  void note_earlier_row(std::span<const TraceLane> lanes, uint8_t filled) {
+    const TraceLane& delays = lanes[2];
+    const bool has_value = filled != 0, is_down = std::ranges::any_of(lanes, &TraceLane::is_down);
+    using Row = HoleFinder::Row;
+    const bool lacks_ping = has_value && delays.both_ways == kRoundTrip && !has_round_trip_;
+    earlier_.add({table_.time(), table_.line(),
+                  !has_value ? Row::kEmpty
+                  : is_down  ? Row::kDown
+                             : Row::kWorking,
+                  lacks_ping, parse_number(table_.text(kPingNumber)), true, has_working_way(lanes), filled});
+    if (has_value && !is_down && delays.both_ways == kRoundTrip && !delays.series->empty()) note_round_trip();
+  }
+
+  // It warns if the present rules would refuse the file, or find other holes in it.
+  void read_as_earlier_log(Untraced up, Untraced down, const LogKeys& keys, bool has_round_trips,
+                           BothWays& trace) {
+    const bool are_outages = keys.holes == LogKeys::Holes::kOutage, is_dated = trace.dates.has_value();
+    const bool has_delays = !trace.up.delay_ns.empty();
+    std::vector<Hole> found =
+        has_delays ? earlier_holes_of_pings(file_, earlier_, is_dated) : std::vector<Hole>{};
+    if (are_outages && !found.empty() && file_.applies(Rule::kHolesOfPings)) {
+      trace.up.loss = with_outages(trace.up.loss, up.loss, found);
+      trace.down.loss = with_outages(trace.down.loss, down.loss, found);
+    } else {
+      warn_of_unanswered(found);
+    }
+    report(trace);
+    trace.holes = std::make_shared<const std::vector<Hole>>(
+        earlier_holes_of_rows(file_, earlier_, is_dated, are_outages || (has_round_trips && has_delays)));
+    std::ranges::copy(*trace.holes, std::back_inserter(found));
+    join_holes(found);
+    BothWays present = trace;
+    bool differs = true;
+    try {
+      read_as_log(file_, std::move(log_), keys, present);
+      const auto span_of = [](const Hole& hole) { return std::pair{hole.start, hole.end}; };
+      differs = (are_outages || (present.is_log && keys.holes != LogKeys::Holes::kHold)) &&
+                !std::ranges::equal(found, *present.holes, {}, span_of, span_of);
+    } catch (const InputError&) {
+      present.end.reset();
+    }
+    if (differs) file_.applies(Rule::kLogsAsStated);
+    std::tie(trace.is_log, trace.end, trace.period) = std::tie(present.is_log, present.end, present.period);
   }
 
   size_t delay_column() {
@@ -236,16 +272,21 @@ class TraceRows {
     }
   }
 
-  void report() {
+  void report(const BothWays& trace) {
     if (hides_column_) file_.applies(Rule::kBothWaysColumn);
-    if (no_replies_.empty()) return;
     const std::string trips = fmt::format("round trips of 0 (lines {})", first_few(no_replies_));
-    if (file_.applies(Rule::kUnansweredPings, trips))
+    if (!no_replies_.empty() && file_.applies(Rule::kUnansweredPings, trips))
       file_.warn(trips + " had no reply, and are read as empty cells");
+    if (const double longest = std::max(trace.up.delay_ns.greatest(), trace.down.delay_ns.greatest());
+        longest > 0 && longest < 1e6)
+      file_.warn("every delay is under 1 ms, which no path is; check their unit");
   }
 
   InputFile& file_;
   TimedTable table_;
+  bool as_stated_ = file_.follows(Rule::kLogsAsStated);
+  LogRows log_;
+  HoleFinder earlier_;
   bool follows_both_ways_ = file_.follows(Rule::kBothWaysColumn), hides_column_ = false;
   std::optional<bool> reads_rows_alone_;  // Known once that makes a difference.
   // The lines whose round trip is 0, and those that have other values but none.
@@ -254,11 +295,29 @@ class TraceRows {
   bool has_round_trip_ = false;  // In this row.
 };
 
+BothWays trace_of_pings(const InputFile& file, std::vector<Ping> pings, LogKeys keys) {
+  if (keys.times == PingTimes::kSending)
+    throw InputError(fmt::format("{}: ping -D gives times of arrival; remove trace_times", file.name));
+  if (std::ranges::none_of(pings, &Ping::is_answered))
+    throw InputError(fmt::format("{}: no ping was answered, so it has no delay to follow", file.name));
+  keys.times = PingTimes::kArrival;
+  BothWays trace;
+  const Nanos origin = pings.front().time;
+  trace.dates = {OrbitTime{origin}, OrbitTime{pings.back().time}, true};
+  for (Ping& ping : pings) ping.time -= origin;
+  const Sample first = pings.front(), last = pings.back();
+  read_as_log(file, {first, last, pings.size(), std::move(pings)}, keys, trace);
+  return trace;
+}
+
 }  // namespace
 
-BothWays parse_csv_trace(InputFile& file, Untraced up, Untraced down, bool holes_are_outages) {
-  BothWays trace = TraceRows{file}.read(up, down, holes_are_outages);
-  if (holes_are_outages) {
+BothWays parse_trace(InputFile& file, Untraced up, Untraced down, const LogKeys& keys) {
+  std::optional<std::vector<Ping>> pings =
+      file.follows(Rule::kLogsAsStated) ? read_ping_output(file) : std::nullopt;
+  BothWays trace =
+      pings ? trace_of_pings(file, std::move(*pings), keys) : TraceRows{file}.read(up, down, keys);
+  if (keys.holes == LogKeys::Holes::kOutage) {
     trace.up.loss = with_outages(trace.up.loss, up.loss, *trace.holes);
     trace.down.loss = with_outages(trace.down.loss, down.loss, *trace.holes);
   }

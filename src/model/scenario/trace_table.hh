@@ -1,6 +1,6 @@
 #pragma once
 
-#include "model/scenario/reading.hh"
+#include "model/scenario/trace_log.hh"
 
 namespace skein {
 
@@ -9,7 +9,7 @@ struct Untraced {
   double rate_bps = 0, loss = 0;
 };
 
-// With `holes_are_outages`, every packet is lost in the table's holes. Throws InputError.
-BothWays parse_csv_trace(InputFile& file, Untraced up, Untraced down, bool holes_are_outages);
+// From a table, or from what `ping -D` printed. Throws InputError.
+BothWays parse_trace(InputFile& file, Untraced up, Untraced down, const LogKeys& keys);
 
 }  // namespace skein

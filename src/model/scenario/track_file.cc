@@ -27,6 +27,7 @@ const Subjects kVehicles{
      "unit", "asset", "user", "trip", "terminal", "node", "object", "tag"}};
 
 TimedTable open_track_table(InputFile& file) {
+  refuse_other_format(file, "GPX, KML, or a table of time, lat and lon");
   const auto spare = [](Words names) {
     return TimedTable::Column{.names = std::move(names), .range = kTrackAltitudes, .is_spare = true};
   };

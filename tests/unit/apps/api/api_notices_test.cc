@@ -79,10 +79,11 @@ TEST(Notices, MayBeOfATracesGapsInPlaceOfHandovers) {
       "2250,1,0,0\n2400,1,1,0\n4130,1,1,1\n4160,1,1,0\n6200,0,0,0\n6300,1,1,0\n9600,0,1,0\n";
   const std::string toml =
       ApiRig::toml(R"(events = [{at = "5 s", until = "7 s", node = "a", rate = "1 Mbps"}])");
-  ApiRig rig(resolve_bundle({{"scenario.toml", toml}, {"f", trace}},
-                            {{"endpoints.a.trace=f", "endpoints.a.notice_gaps=30 ms",
-                              "endpoints.a.trace_offset=100 ms"}})
-                 .scenario);
+  ApiRig rig(
+      resolve_bundle({{"scenario.toml", toml}, {"f", trace}},
+                     {{"endpoints.a.trace=f", "endpoints.a.trace_holes=hold", "endpoints.a.trace_end=hold",
+                       "endpoints.a.notice_gaps=30 ms", "endpoints.a.trace_offset=100 ms"}})
+          .scenario);
   auto heard = listen(rig);
   std::vector<std::pair<RunTime, Nanos>> gaps;
   for (const Heard& planned : heard["planned"]) {

@@ -151,6 +151,7 @@ handover = { during_outage = "hold" }
 [[endpoints]]
 name = "plane"
 track = "track.csv"
+track_end = "hold"
 [[events]]
 at = "40 ms"
 until = "420 ms"
@@ -209,8 +210,10 @@ std::string random_traced_endpoints(Random& random, ScenarioBundle& bundle) {
   int number = 0;
   for (const char* discipline : {"tail_drop", "head_drop", "fq_codel"}) {
     bundle[fmt::format("t{}.csv", number)] = random_trace(random);
-    toml += fmt::format("[[endpoints]]\nname = 't{0}'\ntrace = 't{0}.csv'\ndiscipline = '{1}'\n", number++,
-                        discipline);
+    toml += fmt::format(
+        "[[endpoints]]\nname = 't{0}'\ntrace = 't{0}.csv'\ndiscipline = '{1}'\n"
+        "trace_holes = 'hold'\ntrace_end = 'hold'\ntrace_times = 'sending'\n",
+        number++, discipline);
     toml += fmt::format("lat = 30\nlon = {}\n", random.below(90));
     toml += fmt::format("queue = '{}'\n", pick(random, {"40 ms", "12 kB", "15 packets"}));
     toml +=

@@ -19,5 +19,8 @@ inline Endpoint traced(const std::string& text, const std::string& trace = R"("f
 }
 
 inline const std::string kTraced = "city = 'Rome'\ntrace = 'f'\n", kTracked = "track = 'f'\n";
+// For files that are shorter than the run.
+inline const std::string kHeldTrace = kTraced + "trace_end = 'hold'\n",
+                         kHeldTrack = kTracked + "track_end = 'hold'\n";
 
 }  // namespace skein

@@ -103,10 +103,10 @@ TEST(Misreading, AFixThatIsRepeatedIsNoStop) {
   const char* const text =
       "time,lat,lon,lastposupdate\n1767225600,48,9,1767225599.8\n1767225605,48,9,1767225599.8\n"
       "1767225610,48.02,9,1767225609.9\n1767225615,48.02,9,1767225614.9\n";
-  const std::vector<Waypoint> track = endpoint_with(kTracked, text).track;
+  const std::vector<Waypoint> track = endpoint_with(kHeldTrack, text).track;
   ASSERT_EQ(track.size(), 3U);
   EXPECT_EQ(track[1].place.lat_deg, 48.02);
-  const Scenario stored = scenario_with(kTracked, text, {.sets = {"format=3"}});
+  const Scenario stored = scenario_with(kHeldTrack, text, {.sets = {"format=3"}});
   EXPECT_EQ(stored.endpoints[0].track.size(), 4U);
   EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11")));
 }
@@ -184,7 +184,8 @@ TEST(Misreading, APointBetweenTabsMayGroupThousands) {
 TEST(Misreading, ATrackAndATraceOfOneDriveDoNotPartUnasked) {
   const auto load = [](std::vector<std::string> sets) {
     return resolve_bundle({{"scenario.toml",
-                            "presets = ['iridium']\nendpoints = [{ name = 'a', track = 'f', trace = 'g' }]"},
+                            "presets = ['iridium']\nendpoints = [{ name = 'a', track = 'f', track_end = "
+                            "'hold', trace = 'g' }]"},
                            {"f", "time,lat,lon\n2026-01-31T10:00:00Z,40,1\n2026-01-31T10:09:00Z,40.1,1\n"},
                            {"g", "time,rate_mbps\n2026-01-31T10:00:00Z,5\n2026-01-31T10:09:00Z,6\n"}},
                           {.sets = std::move(sets)})

@@ -48,7 +48,8 @@ TEST(RecordedTrace, PingsHaveTheirOwnHolesBesideARate) {
     ASSERT_FALSE(loss.empty());
     EXPECT_NEAR(loss.mean(RunTime{}, RunTime{60s}), (back_at - 100) / 600.0,
                 1e-3);  // The preset loses a little too.
-    EXPECT_THAT(scenario_with(kTraced, text).warnings, Contains(HasSubstr("no round trip")));
+    EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("set trace_holes"));
+    EXPECT_THAT(scenario_with(kTraced, text, {{"format=10"}}).warnings, Contains(HasSubstr("no round trip")));
     EXPECT_TRUE(scenario_with(keys, text, {{"format=8"}}).endpoints[0].down_trace.loss.empty());
   }
 }
@@ -67,7 +68,7 @@ TEST(RecordedTrace, RowsWithNoRateDoNotSetThePaceOfPings) {
   }
 }
 
-TEST(RecordedTrace, ARowWithNoRateAnswersNoPing) {
+TEST(RecordedTrace, InFormat10ARowWithNoRateAnswersNoPing) {
   // No ping is answered from 10 s until 15 s.
   const auto lost_s = [](const auto& has_no_rate) {
     std::string text = "time_s,rtt_ms,down_mbps\n";
@@ -75,7 +76,9 @@ TEST(RecordedTrace, ARowWithNoRateAnswersNoPing) {
       const bool is_answered = row % 10 == 0 && (row < 100 || row >= 150);
       text += fmt::format("{},{},{}\n", row / 10.0, is_answered ? "40" : "", has_no_rate(row) ? 0 : 50);
     }
-    const StepSeries loss = endpoint_with(kTraced + "loss = 0\ntrace_holes = 'outage'", text).down_trace.loss;
+    const StepSeries loss = scenario_with(kTraced + "loss = 0\ntrace_holes = 'outage'", text, {{"format=10"}})
+                                .endpoints[0]
+                                .down_trace.loss;
     return loss.empty() ? 0 : 40 * loss.mean(RunTime{}, RunTime{40s});
   };
   EXPECT_NEAR(lost_s([](int row) { return row == 103; }), 5, 1e-6);
@@ -172,17 +175,19 @@ TEST(RecordedTrace, AHoleIsAnOutageOrHoldsAsTheScenarioSays) {
     const std::string text = pings(no_reply);
     EXPECT_THAT(refusal_of([&] { traced(text); }),
                 HasSubstr("every 1 s, but leave a hole, of 5 s after line 4"));
-    const LinkTrace lost = endpoint_with(kTraced + "loss = '1 %'\ntrace_holes = 'outage'", text).down_trace;
+    const LinkTrace lost =
+        endpoint_with(kHeldTrace + "loss = '1 %'\ntrace_holes = 'outage'", text).down_trace;
     EXPECT_THAT(lost.loss.at(RunTime{4s}), testing::FieldsAre(1, RunTime{3s}, RunTime{8s}));
     EXPECT_EQ(lost.loss.at(RunTime{2s}).value, 0.01);
     EXPECT_EQ(lost.loss.at(RunTime{8s}).value, 0.01);
-    const LinkTrace held = endpoint_with(kTraced + "trace_holes = 'hold'", text).down_trace;
+    const LinkTrace held = endpoint_with(kHeldTrace + "trace_holes = 'hold'", text).down_trace;
     EXPECT_TRUE(held.loss.empty());
     EXPECT_EQ(held.delay_ns.at(RunTime{4s}).value, 20e6);
   }
   expect_refused_since_format_4(kTraced, pings("no row"), "a hole");
   EXPECT_EQ(as_stored(kTraced, pings("0")).endpoints[0].up_trace.delay_ns.at(RunTime{4s}).value, 0);
-  EXPECT_THAT(scenario_with(kTraced, pings("no row", 0)).warnings, ElementsAre(HasSubstr("a hole")));
+  EXPECT_THAT(scenario_with(kTraced, pings("no row", 0), {{"format=10"}}).warnings,
+              ElementsAre(HasSubstr("a hole")));
 }
 
 TEST(RecordedTrace, ALongLogWithoutDatesMustSayWhatItsHoleMeans) {
@@ -192,15 +197,18 @@ TEST(RecordedTrace, ALongLogWithoutDatesMustSayWhatItsHoleMeans) {
   EXPECT_THAT(scenario_with(kTraced, text, {{"format=7"}}).warnings, ElementsAre(HasSubstr("a hole")));
 }
 
-TEST(RecordedTrace, ALogMustSayWhatItsShortHolesMeanIfTheyAddUp) {
+TEST(RecordedTrace, ALogMustSayWhatItsShortHolesMean) {
   const auto lacking = [](int rows) {
     std::string text = "time_ms,rtt_ms\n";
     for (int row = 0; row < 200; row += row == 50 ? 1 + rows : 1) text += fmt::format("{},40\n", 10 * row);
     return text;
   };
   EXPECT_THAT(refusal_of([&] { traced(lacking(90)); }), HasSubstr("a hole, of 0.9 s"));
-  EXPECT_THAT(scenario_with(kTraced, lacking(90), {{"format=8"}}).warnings, ElementsAre(HasSubstr("a hole")));
-  EXPECT_THAT(scenario_with(kTraced, lacking(2)).warnings, ElementsAre(HasSubstr("a hole")));
+  EXPECT_THAT(scenario_with(kHeldTrace, lacking(90), {{"format=8"}}).warnings,
+              ElementsAre(HasSubstr("a hole")));
+  EXPECT_THAT(refusal_of([&] { traced(lacking(2)); }), HasSubstr("a hole, of 0.02 s"));
+  EXPECT_THAT(scenario_with(kHeldTrace, lacking(2), {{"format=10"}}).warnings,
+              ElementsAre(HasSubstr("a hole")));
 }
 
 TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
@@ -212,8 +220,16 @@ TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
         if (row == 0 || random.below(100) >= percent)
           text += fmt::format("{},40\n", 20'000 * row + random.below(jitter_us));
       }
-      const std::string keys = kTraced + "trace_holes = 'outage'";
-      EXPECT_NEAR(endpoint_with(keys, text).up_trace.loss.mean(), percent / 100.0, 0.03) << jitter_us;
+      const std::string keys = kHeldTrace + "trace_holes = 'outage'";
+      const auto lost = [&](const char* more, const char* format) {
+        return scenario_with(keys + more, text, {{format}}).endpoints[0].up_trace.loss.mean();
+      };
+      EXPECT_NEAR(lost(percent < 50 ? "" : "\ntrace_step = '20 ms'", "format=11"), percent / 100.0, 0.03)
+          << jitter_us;
+      EXPECT_NEAR(lost("", "format=10"), percent / 100.0, 0.03) << jitter_us;
+      if (percent > 50) {
+        EXPECT_THAT(refusal_of([&] { lost("", "format=11"); }), HasSubstr("set trace_step"));
+      }
       EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("set trace_holes"));
       if (percent > 25) {
         EXPECT_THAT(scenario_with(keys, text, {{"format=8"}}).warnings,
@@ -242,24 +258,24 @@ TEST(RecordedTrace, UnevenStepsAStatedOutageAndAHoleOutsideTheRunNeedNoWord) {
   for (const char* text :
        {"time_s,rate_mbps\n0,1\n1.5,2\n7,3\n30,4\n31,5\n", "time_s,rate_mbps\n0,1\n1,2\n2,0\n30,4\n31,5\n"})
     EXPECT_THAT(scenario_with(kTraced, text).warnings, IsEmpty()) << text;
-  EXPECT_THAT(scenario_with(kTraced + "trace_offset = '8 s'", pings("no row")).warnings, IsEmpty());
+  EXPECT_THAT(scenario_with(kHeldTrace + "trace_offset = '8 s'", pings("no row")).warnings, IsEmpty());
 }
 
 TEST(RecordedLog, WhatIsPossibleButUnlikelyIsNamed) {
   const std::vector<std::array<std::string, 3>> cases{
-      {kTraced, "time,loss\n1767261600,0\n1767261600.1,0\n1767261600.5,0\n1767261601.5,0\n1767261641,0\n",
+      {kHeldTrace, "time,loss\n1767261600,0\n1767261600.1,0\n1767261600.5,0\n1767261601.5,0\n1767261641,0\n",
        "a hole, of 38.5 s after line 5"},
-      {kTraced, "time_s,rate_mbps,rtt_ms\n0,5,40\n1,5,\n2,5,40\n",
+      {kHeldTrace, "time_s,rate_mbps,rtt_ms\n0,5,40\n1,5,\n2,5,40\n",
        "no round trip keep the one before (lines 3)"},
-      {kTraced, "time_s,delay_ms\n0,0.025\n", "under 1 ms"},
-      {kTracked, "time,lat,lon,alt_m\n1767261600,48,9,11000\n1767261602,48,9,0\n",
+      {kHeldTrace, "time_s,delay_ms\n0,0.025\n", "under 1 ms"},
+      {kHeldTrack, "time,lat,lon,alt_m\n1767261600,48,9,11000\n1767261602,48,9,0\n",
        "line 3 is 11000 m above or below"},
-      {kTracked, "time,lat,lon\n1767261600,48,9\n1767262200,48,9\n1767262800,49,9\n1767263400,48,9\n",
+      {kHeldTrack, "time,lat,lon\n1767261600,48,9\n1767262200,48,9\n1767262800,49,9\n1767263400,48,9\n",
        "line 4 is 111 km"},
-      {kTracked, "time,lat,lon\n1767261600,48,9\n1767261610,48,9\n1767261620,48.02,9\n1767261630,48.02,9\n",
+      {kHeldTrack, "time,lat,lon\n1767261600,48,9\n1767261610,48,9\n1767261620,48.02,9\n1767261630,48.02,9\n",
        "line 4 is 2 km"}};
   for (const auto& [keys, text, doubt] : cases)
-    EXPECT_THAT(scenario_with(keys, text).warnings, ElementsAre(HasSubstr(doubt)));
+    EXPECT_THAT(scenario_with(keys, text, {{"format=10"}}).warnings, Contains(HasSubstr(doubt)));
   // An airliner that was out of the receivers' reach.
   EXPECT_THAT(
       scenario_with(
@@ -342,7 +358,8 @@ TEST(RecordedLog, SeveralVehiclesOrLinksAreRefused) {
                                 "several links");
   EXPECT_THAT(refusal_of([] { endpoint_with(kTracked, "time_s,icao24,lat,lon\n9,a,48,9\n0,b,51,3\n"); }),
               HasSubstr(R"("icao24" goes from "a" to "b" on line 3)"));
-  EXPECT_NO_THROW(endpoint_with(kTracked, "id,callsign,time_s,lat,lon\n1,A,0,48,9\n2,,1,48,9\n3,B,2,48,9\n"));
+  EXPECT_NO_THROW(
+      endpoint_with(kHeldTrack, "id,callsign,time_s,lat,lon\n1,A,0,48,9\n2,,1,48,9\n3,B,2,48,9\n"));
 }
 
 TEST(RecordedTrack, AStrayFixIsRefusedAndALeapIsNamed) {
@@ -389,8 +406,8 @@ TEST(RecordedTrack, AnAltitudeIsTakenFromWhereThereIsOne) {
   for (const char* text : {"time_s,lat,lon,baroaltitude,geoaltitude\n0,48,9,900,\n60,48,9,900,\n",
                            "time_s,lat,lon,baroaltitude,geoaltitude\n0,48,9,900,\n5,48,9,850,900\n",
                            "time_s,lat,lon,altitude_m\n0,48,9,\n5,48,9,900\n"}) {
-    EXPECT_THAT(endpoint_with(kTracked, text).track, Each(Field(&Waypoint::altitude_m, 900))) << text;
-    const Scenario stored = as_stored(kTracked, text);
+    EXPECT_THAT(endpoint_with(kHeldTrack, text).track, Each(Field(&Waypoint::altitude_m, 900))) << text;
+    const Scenario stored = as_stored(kHeldTrack, text);
     EXPECT_EQ(stored.endpoints[0].track[0].altitude_m, 0) << text;
     EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11"))) << text;
   }

@@ -33,7 +33,7 @@ std::string links_read(InputFile file) {
 }
 
 std::string fade_read(InputFile file) {
-  return fmt::to_string(parse_csv_trace(file, {}, {}, false).up.mean_share.value_or(0));
+  return fmt::to_string(parse_trace(file, {}, {}, {}).up.mean_share.value_or(0));
 }
 
 std::string saved_as(const Cells& rows, const char* separator, const char* ending, const char* start = "") {

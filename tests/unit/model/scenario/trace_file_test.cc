@@ -19,7 +19,7 @@ TEST(TraceFile, UnitsMayBeInTheHeadingOrTheCell) {
         "timestamp_s,rate_bps,down_mbps,delay_ns,loss\n1723489200,5e6,50,2e7,0\n1723489201.5,6e6,0,3e7,0."
         "02\n"}) {
     SCOPED_TRACE(text);
-    const Endpoint endpoint = traced(text);
+    const Endpoint endpoint = endpoint_with(kHeldTrace, text);
     EXPECT_EQ(endpoint.up_trace.rate_bps.at(RunTime{1499ms}).value, 5e6);
     EXPECT_EQ(endpoint.up_trace.rate_bps.at(RunTime{1501ms}).value, 6e6);
     EXPECT_EQ(endpoint.down_trace.rate_bps.at(RunTime{}).value, 50e6);
@@ -240,7 +240,7 @@ TEST(TraceFile, TimesMayBeDates) {
         "time,loss\n2026/01/01 11:59:59 AM,0\n2026/01/01 12:00:00.5 PM,1\n",
         "time,loss\n20260101T100000Z,0\n2026-01-01 11:00:01.5 +0100 UTC,1\n",
         "time,loss\n1767261600,0\n1767261601.5,1\n", "timestamp,loss\n1767261600000,0\n1767261601500,1\n"})
-    EXPECT_NEAR(to_ns(traced(text).up_trace.loss.at(RunTime{}).end), 1.5e9, 256) << text;
+    EXPECT_NEAR(to_ns(endpoint_with(kHeldTrace, text).up_trace.loss.at(RunTime{}).end), 1.5e9, 256) << text;
   for (const std::string time :
        {"01/02/2026 10:00:00", "2026-02-30 10:00:00", "2026-01-01 13:00:00 PM", "10:00:00"})
     EXPECT_THAT(refusal_of([&] { traced("time,loss\n" + time + ",0\n"); }),

@@ -23,7 +23,7 @@ Scenario far_scenario(uint32_t seed) {
     handover = {{ policy = "{}", slot = "{} s", phase = "15 s" }}
     gateways = [{{ name = "g", lat = 40, lon = -20 }}, {{ name = "h", lat = 20, lon = 30 }}]
     endpoints = [{{ name = "lone", lat = 35, lon = 0 }}, {{ name = "b", lat = 45, lon = 8 }},
-                 {{ name = "c", lat = 47.5, lon = 8 }}, {{ name = "plane", track = "f" }},
+                 {{ name = "c", lat = 47.5, lon = 8 }}, {{ name = "plane", track = "f", track_end = "hold" }},
                  {{ name = "late", lat = 30, lon = 5, handover.phase = "30 s" }},
                  {{ name = "twin", lat = 25, lon = 9, links = [{{ name = "x" }}, {{ name = "y", avoid = "x"{} }}] }}]
     cells = [{{ members = ["b", "c"], neighbours = 2, up_rate = "1 Mbit/s", down_rate = "1 Mbit/s" }}])",

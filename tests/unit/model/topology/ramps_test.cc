@@ -132,7 +132,7 @@ TEST(Rain, FallsOnAMovingEndpointWhileItIsInTheRegion) {
   const Scenario scenario = with_events(
       R"(events = [{ at = "1 s", until = "7 s", region = { lat = 50, lon = 8, radius = "1.5 km" }, rain = "9 mm/h" },
                    { at = "0 s", region = { lat = 50, lon = 8, radius = "1.5 km" }, rain = "2 mm/h" }])",
-      "track = 'f'", "time_s,lat,lon\n0,49.97,8\n5,50.02,8\n10,49.97,8\n");
+      "track = 'f', track_end = 'hold'", "time_s,lat,lon\n0,49.97,8\n5,50.02,8\n10,49.97,8\n");
   const double heavy = in_rain(9), light = in_rain(2);
   expect_down_rates(scenario, {200, 200, heavy, heavy, heavy, 200, heavy, light, light, 200, 200});
 }
@@ -150,7 +150,8 @@ TEST(Rain, IsTheSameForAnEndpointThatArrivesAsForOneThatStands) {
         fmt::format(fmt::runtime(two), "region = { lat = 50, lon = 8, radius = '1.5 km' }",
                     "region = { lat = 50, lon = 8, radius = '3 km' }");
     SCOPED_TRACE(events);
-    const Scenario scenario = with_events(fmt::format("events = [{{ {} }}]", events), "track = 'f'", track);
+    const Scenario scenario =
+        with_events(fmt::format("events = [{{ {} }}]", events), "track = 'f', track_end = 'hold'", track);
     Rates expected = down_rates(scenario, 8, 1);
     const Rates moving = down_rates(scenario, 8);
     std::copy_n(moving.begin(), 3, expected.begin());
