@@ -18,7 +18,7 @@ An unmarked packet for the same address is then `delivered` too, though nobody o
 
 **Cost.** One netlink request for each flow and second, where it was one for each address. While every member is up, packets for devices still cost none, so one that a rule sends from a device's address to nobody is `delivered`.
 
-A server sent 40,000 packets a second in 2,000 flows, half for a device that was down, on three cores of a busy machine. With two flows, no release was late before or after.
+A server sent 40,000 packets a second in 2,000 flows, half for a device that was down, on three cores of a busy machine. The figures are noisy: with two flows, one run had 0.36% late before, and one 0.00% after.
 
 | | releases over 1 ms late, in each run |
 |---|---|
@@ -27,6 +27,6 @@ A server sent 40,000 packets a second in 2,000 flows, half for a device that was
 | Rules listed once a millisecond, while lint ran | 0.40%, 0.98%, 0.94% |
 | **Both kept until there is news** | 0.12%, 0.35%, 0.01% |
 
-So it costs some lateness there, whose cause we have not found. Asking about every flow afresh each second is the first suspect.
+So it seems to cost some lateness there, whose cause we have not found. Asking about every flow afresh each second is the first suspect.
 
 **Test.** The last three in `tests/system/test_own_routes.py`.
