@@ -11,7 +11,11 @@ FLIGHT = "time_s,lat,lon\n0,78,15\n1,78,15\n7000,50,8\n"
 
 def flight_among(skein, others, **settings):
     (skein.folder / "flight.csv").write_text(FLIGHT)
-    ends = [{"name": "plane", "track": "flight.csv", "track_end": "hold"}, {"name": "server", "gateway": "gw"}, *others]
+    ends = [
+        {"name": "plane", "track": "flight.csv", "track_end": "hold"},
+        {"name": "server", "gateway": "gw"},
+        *others,
+    ]
     gateways = [{"name": "gw", "lat": 50, "lon": 9}]
     time = {"dilation": 1000, "epoch": "10 ms"}
     return scenario(
