@@ -137,7 +137,7 @@ std::string ExactComparison::text() const {
 std::string ExactComparison::json() const {
   using Json = nlohmann::ordered_json;
   const Errors off = errors();
-  const auto if_judged = [&](Json value) { return pairs_.empty() ? Json() : std::move(value); };
+  const auto if_judged = [&](const Json& value) { return pairs_.empty() ? Json() : value; };
   Json json = {{"run", run_.run},
                {"verdict", name_of(run_.verdict)},
                {"outcome", outcome()},

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "record/late_share.hh"
 #include "results/replay/recording.hh"
 
 namespace skein {
