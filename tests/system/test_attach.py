@@ -1,6 +1,7 @@
 """`skein attach`. The run and all that is attached to it are in namespaces of the test's own."""
 
 import os
+import re
 import shlex
 import signal
 import time
@@ -125,6 +126,93 @@ def test_attach_joins_a_namespace_a_tap_and_an_interface(skein, lab):
         assert cause in skein("attach", "a", *options, expect=BAD_INPUT).stderr
     assert "no endpoint" in skein("attach", "z", "--tap", "tap8", expect=BAD_INPUT).stderr
     assert sum(row["bytes"] for row in lab.rows()) > 1_000_000
+
+
+def with_own_network(lab, ipv4="10.88.0.7/16", ipv6="fd00:88::7/64"):
+    """As Podman makes one, with default routes. Nobody is on that network."""
+    container = lab.container()
+    container(
+        f"ip link add eth0 up type veth peer far; ip link set far up; ip link set eth0 arp off;"
+        f"ip address add {ipv4} dev eth0; ip address add {ipv6} dev eth0 nodad;"
+        "ip route add default dev eth0; ip -6 route add default dev eth0"
+    )
+    return container
+
+
+def datagram_to(address, port=9, preparation=""):
+    family = "AF_INET6" if ":" in address else "AF_INET"
+    return python(
+        f"from socket import *; s = socket({family}, SOCK_DGRAM)\n{preparation}\n"
+        f"s.sendto(b'', ('{address}', {port}))"
+    )
+
+
+def test_a_container_whose_own_network_has_the_runs_addresses_is_refused(skein, lab):
+    for change, cause in [
+        ("ip address add 10.0.0.7/24 dev eth0", "10.0.0.1 .* routes it by eth0"),
+        ("ip address add 10.0.0.2/32 dev lo", "10.0.0.2 .* has it on lo"),
+        ("ip address add fd00::2/80 dev eth0 nodad", "fd00::2 .* has it on eth0"),
+        ("ip route add 10.0.0.0/8 dev eth0", "10.0.0.1 .* routes it by eth0"),
+        ("ip route add 10.16.2.0/24 dev eth0", "10.16.2.1 .* routes it by eth0"),
+        ("ip -6 route add default dev eth0 table 7; ip -6 rule add lookup 7", "fd00::1 .* routes it by eth0"),
+    ]:
+        container = with_own_network(lab)
+        container(f"{change}; until ip -6 route show table local | grep -q fd00:88::7; do sleep 0.01; done")
+        before = container("ip route; ip -6 route")
+        assert re.search(cause, skein("attach", "a", "--netns", container.pid, expect=BAD_INPUT).stderr)
+        assert container("ip route; ip -6 route") == before
+    assert lab.rows() == []
+
+
+def test_a_container_keeps_its_own_network_and_a_second_cable(lab):
+    container = with_own_network(lab, ipv4="10.0.2.15/24")  # As slirp gives.
+    before = container("ip route; ip -6 route")
+    lab.attach("--netns", container.pid)
+    lab.attach("--netns", container.pid, to="b")
+    own = ["10.0.2.3", "10.0.2.15", "fd00:88::1", "10.16.0.100", "10.16.2.100", "fd00::10:264"]
+    container(";".join(map(datagram_to, own)))
+    container(datagram_to("10.0.0.2", preparation="s.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'skein1')"))
+    assert container(f"{ASK} 10.0.0.2; {ASK} fd00::2").split() == ["10.16.0.100", "fd00::10:64"]
+    assert "eth0" in container("ip route get 10.0.2.3")
+    lab.rows()
+    assert container("ip route; ip -6 route") == before
+
+
+def test_a_container_does_not_fall_back_on_its_own_network_while_its_cable_is_down(lab):
+    container = with_own_network(lab)
+    lab.attach("--netns", container.pid)
+    container("ip link set skein0 down")
+    for address in "10.0.0.2", "fd00::2":
+        assert "No route to host" in container(f"{datagram_to(address)} 2>&1 || true")
+    lab.rows()
+
+
+@pytest.mark.parametrize(
+    ("address", "change", "preparation"),
+    [
+        ("10.0.0.2", "ip route add 10.0.0.2 dev eth0", ""),
+        ("10.16.1.2", "ip address add 10.16.1.2/32 dev lo", ""),
+        ("fd00::2", "ip -6 route add default dev eth0 table 7; ip -6 rule add dport 9 lookup 7", ""),
+        ("10.0.0.3", "true", "s.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, b'eth0')"),
+    ],
+    ids=["route", "address", "rule", "socket"],
+)
+def test_a_packet_that_goes_round_the_cable_makes_the_run_degraded(skein, lab, address, change, preparation):
+    container = with_own_network(lab)
+    cable = lab.attach("--netns", container.pid)
+    container(f"{change}; {datagram_to(address, preparation=preparation)}")
+    skein("stop", expect=None)
+    assert any("bypassed" in reason for reason in lab.run.result(DEGRADED).summary["reasons"])
+    assert f"a packet for {address} left by" in cable.wait(1).stderr
+
+
+def test_a_veth_whose_other_end_cannot_be_asked_for_its_mtu_is_refused(skein, lab):
+    lab.machine(f"ip link add spare up type veth peer wire netns {lab.container().pid}")
+    lab.machine("ip link add near up type veth peer far")
+    skein.prefix = [*skein.prefix, "setpriv", "--bounding-set=-net_admin"]
+    assert "CAP_NET_ADMIN" in skein("attach", "a", "--interface", "spare", expect=BAD_INPUT).stderr
+    lab.attach("--interface", "near")
+    lab.rows()
 
 
 def outer_end_of(cable):

@@ -31,7 +31,7 @@ struct CableNote {
   enum Kind : uint8_t {
     kFrame,    // `count` bytes follow.
     kLosses,   // The outer end has lost `count` more frames.
-    kLast,     // Its sender has passed on all that was waiting.
+    kLast,     // Its sender has passed on all that was waiting. `count` says whether some went round it.
     kFirst,    // The outer end has taken its place.
     kMtu,      // The outer interface now has an MTU of `count`.
     kRunning,  // `count` says whether the outer interface now takes frames.
@@ -102,9 +102,9 @@ class CableEnd {
     sender.join();
     receiver.join();
     report_losses();
-    if (has_heard_last_ && counter_ >= 0) eventfd_write(counter_, kCableEmptied);
+    if (has_heard_last_ && !was_bypassed_ && counter_ >= 0) eventfd_write(counter_, kCableEmptied);
     if (counter_ < 0) plug_.reset();  // It may have something to undo.
-    if (failure_ == 0) _exit(0);
+    if (failure_ == 0) _exit(was_bypassed_ && counter_ < 0 ? 1 : 0);
     fmt::print(stderr, "skein: lost {}: {}\n", name_, std::generic_category().message(failure_));
     _exit(1);
   }
@@ -145,6 +145,7 @@ class CableEnd {
     std::string frame;
     for (CableNote note{}; !has_heard_last_ && std::fread(&note, sizeof note, 1, in_) == 1;) {
       has_heard_last_ = note.kind == CableNote::kLast;
+      if (has_heard_last_ && note.count != 0) was_bypassed_ = true;
       if (note.kind == CableNote::kFirst) eventfd_write(counter_, kCableLaid);
       if (note.kind == CableNote::kLosses) losses_ += note.count;
       change_port(note);
@@ -173,7 +174,7 @@ class CableEnd {
     for (size_t passed = 0, more = 1; more > 0 && passed < Plug::kMostWaiting; passed += more)
       more = pass_on_batch();
     look_at_plug();
-    outbox_.add(bytes_of(CableNote{CableNote::kLast, 0}), true);
+    outbox_.add(bytes_of(CableNote{CableNote::kLast, was_bypassed_ ? 1U : 0U}), true);
   }
 
   // Returns how many times the plug gave something.
@@ -193,12 +194,20 @@ class CableEnd {
 
   // No read of a packet socket says that its interface has gone, but asking for the name does.
   void look_at_plug() {
+    use_plug([this] { look_for_detour(); });
     use_plug([this] {
       losses_ += plug_->count_losses();
       name_ = plug_->name();
     });
     report_losses();
     report_outer_state();
+  }
+
+  void look_for_detour() {
+    const std::optional<std::string> detour = was_bypassed_ ? std::nullopt : plug_->find_detour();
+    if (!detour) return;
+    was_bypassed_ = true;
+    fmt::print(stderr, "skein: {}, not by {}. It has no row, so the run is degraded\n", *detour, name_);
   }
 
   void report_outer_state() {
@@ -235,6 +244,7 @@ class CableEnd {
   bool is_running_ = true;                  // The same.
   std::optional<HardwareAddress> address_;  // As last seen.
   bool has_heard_last_ = false;
+  std::atomic<bool> was_bypassed_ = false;
 };
 
 // The outer end may be stopped, and never answer.

@@ -18,10 +18,11 @@ namespace skein {
 
 inline constexpr const char* kLanEndArgument = "--internal-lan-end";
 // The LAN's end also adds these to the eventfd: as frames begin to flow, and once the last has been passed
-// on.
+// on, unless some went round the cable.
 inline constexpr uint64_t kCableLaid = uint64_t{1} << 40, kCableEmptied = uint64_t{1} << 52;
 
 // The outer end. It ends the process once the other has ended, or with status 1 once the plug fails.
+// The status is 1 after a detour too.
 [[noreturn]] void carry_frames(std::unique_ptr<Plug> plug, int stream);
 
 // Returns only if kLanEndArgument is absent.

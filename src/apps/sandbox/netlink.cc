@@ -91,11 +91,27 @@ auto route_by(int interface, int family, const KernelRoute& spec) {
   return route;
 }
 
+auto dead_end(const std::string& prefix, uint32_t owner) {
+  auto route = own(rtnl_route_alloc(), rtnl_route_put);
+  rtnl_route_set_table(route.get(), RT_TABLE_MAIN);
+  rtnl_route_set_priority(route.get(), INT32_MAX - owner);
+  check(rtnl_route_set_type(route.get(), RTN_UNREACHABLE), "describe a route");
+  check(rtnl_route_set_dst(route.get(), parse_address(prefix).get()), "set the route to " + prefix);
+  return route;
+}
+
+// Null if it is not there.
+std::unique_ptr<rtnl_link, void (*)(rtnl_link*)> find_link(nl_sock* socket, int interface) {
+  rtnl_link* found = nullptr;
+  rtnl_link_get_kernel(socket, interface, nullptr, &found);
+  return {found, rtnl_link_put};
+}
+
 std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
   constexpr uint8_t kOperationalUp = 6;  // IF_OPER_UP, whose header clashes with libc's.
-  rtnl_link* found = nullptr;
-  if (rtnl_link_get_kernel(socket, interface, nullptr, &found) < 0) return std::nullopt;
-  const auto link = own(found, rtnl_link_put);
+  const auto link = find_link(socket, interface);
+  if (!link) return std::nullopt;
+  rtnl_link* const found = link.get();
   InterfaceReport report{
       .has_carrier = (rtnl_link_get_flags(found) & IFF_UP) != 0 && rtnl_link_get_carrier(found) != 0,
       .is_ready = rtnl_link_get_operstate(found) == kOperationalUp,
@@ -226,11 +242,27 @@ std::optional<InterfaceReport> Netlink::report_on(int interface) {
   return ask_for_report(socket_.get(), interface);
 }
 
+void Netlink::set_alias(int interface, const std::string& alias) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_ifalias(link.get(), alias.c_str());
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set an interface's alias");
+}
+
+std::string Netlink::alias_of(int interface) {
+  const auto link = find_link(socket_.get(), interface);
+  const char* const alias = link ? rtnl_link_get_ifalias(link.get()) : nullptr;
+  return alias == nullptr ? "" : alias;
+}
+
+bool Netlink::is_veth(int interface) {
+  const auto link = find_link(socket_.get(), interface);
+  return link && rtnl_link_is_veth(link.get()) != 0;
+}
+
 std::optional<uint32_t> Netlink::mtu_of_peer(int interface) {
-  rtnl_link* found = nullptr;
-  if (rtnl_link_get_kernel(socket_.get(), interface, nullptr, &found) < 0) return std::nullopt;
-  const auto link = own(found, rtnl_link_put);
-  if (rtnl_link_is_veth(found) == 0) return std::nullopt;
+  const auto link = find_link(socket_.get(), interface);
+  rtnl_link* const found = link.get();
+  if (!link || rtnl_link_is_veth(found) == 0) return std::nullopt;
   std::string body{bytes_of(ifinfomsg{.ifi_index = rtnl_link_get_link(found)})};
   if (int32_t network = 0; rtnl_link_get_link_netnsid(found, &network) == 0)
     body += raw_netlink::number(IFLA_TARGET_NETNSID, network);
@@ -274,13 +306,14 @@ void Netlink::add_direct_route(int interface, const std::string& address, uint32
   check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route to " + address);
 }
 
-void Netlink::add_dead_end(const std::string& prefix) {
-  const auto route = own(rtnl_route_alloc(), rtnl_route_put);
-  rtnl_route_set_table(route.get(), RT_TABLE_MAIN);
-  rtnl_route_set_priority(route.get(), INT32_MAX);
-  check(rtnl_route_set_type(route.get(), RTN_UNREACHABLE), "describe a route");
-  check(rtnl_route_set_dst(route.get(), parse_address(prefix).get()), "set the route to " + prefix);
-  check_added(rtnl_route_add(socket_.get(), route.get(), NLM_F_EXCL), "add a route to " + prefix);
+void Netlink::add_dead_end(const std::string& prefix, uint32_t owner) {
+  check_added(rtnl_route_add(socket_.get(), dead_end(prefix, owner).get(), NLM_F_EXCL),
+              "add a route to " + prefix);
+}
+
+void Netlink::remove_dead_end(const std::string& prefix, uint32_t owner) {
+  const int result = rtnl_route_delete(socket_.get(), dead_end(prefix, owner).get(), 0);
+  check(result == -NLE_OBJ_NOTFOUND ? 0 : result, "remove a route to " + prefix);
 }
 
 void Netlink::add_neighbour(int interface, const std::string& address) {

@@ -64,6 +64,10 @@ class Netlink {
   std::optional<uint64_t> count_ingress(int interface);
   // Nothing if it is no longer there.
   std::optional<InterfaceReport> report_on(int interface);
+  void set_alias(int interface, const std::string& alias);
+  // Empty if it has none, or is no longer there.
+  std::string alias_of(int interface);
+  bool is_veth(int interface);
   // That of a veth's other end, in any namespace. Nothing if it has none, or the kernel will not say.
   std::optional<uint32_t> mtu_of_peer(int interface);
   // With the broadcast address of its IPv4 subnet, if it has one.
@@ -71,8 +75,9 @@ class Netlink {
   void add_route(int interface, const std::string& next_hop, const KernelRoute& spec);
   // To an address that is on the interface's own segment. `rank` is as in KernelRoute.
   void add_direct_route(int interface, const std::string& address, uint32_t rank);
-  // Makes the prefix unreachable while it has no other route.
-  void add_dead_end(const std::string& prefix);
+  // Makes the prefix unreachable while it has no other route. Each `owner` has an entry of its own.
+  void add_dead_end(const std::string& prefix, uint32_t owner = 0);
+  void remove_dead_end(const std::string& prefix, uint32_t owner);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
   // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.

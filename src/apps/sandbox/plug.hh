@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/file_descriptor.hh"
@@ -25,6 +26,8 @@ class Plug {
   virtual uint64_t count_losses() = 0;
   // False, with errno, if the interface refuses it.
   virtual bool put(std::string_view frame) = 0;
+  // Describes a packet for the run that went past the plug, if it has seen one.
+  virtual std::optional<std::string> find_detour() { return std::nullopt; }
 
   // Readable when take() has work.
   int file() const { return file_.get(); }
@@ -42,7 +45,7 @@ class Plug {
   int interface_ = 0;
 };
 
-class TapPlug final : public Plug {
+class TapPlug : public Plug {
  public:
   // Opens or makes the tap. Its name may have %d. A new one gets `number`, unless that is 0.
   explicit TapPlug(const std::string& tap, int number = 0);

@@ -76,7 +76,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
     }
     for (const std::string& endpoint : shard_->cut_cables())
       writer.append(NotStored{fmt::format(
-          "`skein attach {}` was cut off, and any frames that waited in it have no row", endpoint)});
+          "`skein attach {}` was cut off or bypassed, so some frames may have no row", endpoint)});
     if (const std::error_code refusal = shard_->keep_scratch())
       writer.append(NotStored{"some scratch files are missing: " + refusal.message()});
     entry_closing_.valid() ? entry_closing_.get() : shard_->close_entry();

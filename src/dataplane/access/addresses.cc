@@ -68,6 +68,17 @@ std::string lines_naming(const Network& network, NodeId node, std::string_view n
 
 }  // namespace
 
+IpAddress numbered_address(uint32_t number, IpVersion version) { return numbered(number, version); }
+
+RunAddresses addresses_of(const Scenario& scenario) {
+  const auto endpoints = static_cast<uint32_t>(scenario.endpoints.size());
+  const auto fleets = static_cast<uint32_t>(scenario.fleets.size());
+  return {{{kFirstEndpoint, endpoints},
+           {kFirstLanNumber, endpoints * kLanSize},
+           {kCallers + 1, fleets == 0 ? 0 : endpoints},
+           {kFleets + 1, fleets}}};
+}
+
 IpAddress address_of(const Network& network, NodeId node, IpVersion version) {
   return numbered(
       network.is_router(node) ? kFirstRouter + index_of(node) : kFirstEndpoint + network.terminal_of(node),

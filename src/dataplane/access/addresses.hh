@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <string>
 
 #include "apps/sandbox/lan.hh"
@@ -15,6 +16,15 @@
 //   fleet n      10.96.0.1 + n    fd00::60:1 + n
 //   caller n     10.64.0.1 + n    fd00::40:1 + n    Endpoint n, as it sends to a fleet.
 namespace skein {
+
+// An address is a prefix and then a 24-bit number.
+IpAddress numbered_address(uint32_t number, IpVersion version);
+struct NumberRange {
+  uint32_t first = 0, count = 0;
+};
+// The numbers of all that a packet can be sent to: endpoints, LANs, callers and fleets.
+using RunAddresses = std::array<NumberRange, 4>;
+RunAddresses addresses_of(const Scenario& scenario);
 
 // Requires an endpoint or a router.
 IpAddress address_of(const Network& network, NodeId node, IpVersion version);

@@ -96,13 +96,16 @@ void store_checksum(std::string& frame, const WireHeader& header, size_t field, 
 struct SegmentPlace {
   size_t number = 0, offset = 0;  // In the whole's payload.
   bool is_last = false;
+  // With classic ECN, CWR is said once. With Accurate ECN (RFC 9768) it is a bit of a counter, in every
+  // segment.
+  bool drops_cwr = false;
 };
 
 void fit_tcp_header(std::string& segment, size_t at, SegmentPlace place) {
   constexpr uint8_t kWindowReduced = 0x80;
   auto tcp = header_at<tcphdr>(segment, at);
   tcp.th_seq = htonl(ntohl(tcp.th_seq) + static_cast<uint32_t>(place.offset));
-  if (place.number > 0) tcp.th_flags &= static_cast<uint8_t>(~kWindowReduced);
+  if (place.drops_cwr) tcp.th_flags &= static_cast<uint8_t>(~kWindowReduced);
   if (!place.is_last) tcp.th_flags &= static_cast<uint8_t>(~(TH_FIN | TH_PUSH));
   std::memcpy(&segment[at], &tcp, sizeof tcp);
 }
@@ -169,10 +172,12 @@ bool put_on_wire(std::span<char> frame, const Offloads& offloads,
   const size_t step = offloads.segment_bytes;
   if (headers.empty() || step == 0) return false;
   const std::string_view payload = whole.substr(headers.back().end);
+  const bool has_classic_ecn = (offloads.segment_type & Offloads::kWithEcn) != 0;
   std::string segment;
   for (size_t offset = 0; offset < payload.size(); offset += step) {
     segment.assign(whole, 0, headers.back().end).append(payload, offset, step);
-    fit_headers(segment, headers, {offset / step, offset, offset + step >= payload.size()});
+    fit_headers(segment, headers,
+                {offset / step, offset, offset + step >= payload.size(), has_classic_ecn && offset > 0});
     sink(segment);
   }
   return true;

@@ -10,13 +10,14 @@
 
 #include "apps/sandbox/cable.hh"
 #include "apps/sandbox/channel.hh"
-#include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/quiet_thread.hh"
 #include "base/process.hh"
 #include "base/text.hh"
 #include "dataplane/io/wire_plug.hh"
+#include "model/scenario/load.hh"
 #include "tools/cli/command.hh"
+#include "tools/cli/container_plug.hh"
 #include "tools/cli/running.hh"
 #include "tools/client/exec.hh"
 
@@ -48,6 +49,31 @@ void require_spare(const std::string& name) {
     throw InputError(fmt::format("{0} is down; run `ip link set {0} up`", name));
   if (ioctl(any_socket.get(), SIOCGIFADDR, &request) == 0)
     throw InputError(fmt::format("{} has an address, so this machine uses it; name a spare interface", name));
+}
+
+// A veth drops what is too long for its other end, so skein must know that end's MTU.
+void require_known_mtu(const Plug& plug) {
+  if (Netlink netlink; netlink.is_veth(plug.interface()) && !netlink.mtu_of_peer(plug.interface()))
+    throw InputError(fmt::format(
+        "cannot read the MTU of {}'s other end; that needs root, or CAP_NET_ADMIN over its namespace",
+        plug.name()));
+}
+
+// The process that calls the host tells the outer end this, before the stream begins.
+struct RunToJoin {
+  std::array<char, 256> id{};
+  RunAddresses addresses;
+};
+
+template <typename Value>
+bool receive_whole(int stream, Value& value) {
+  return recv(stream, &value, sizeof value, MSG_WAITALL) == sizeof value;
+}
+
+// Its last words would otherwise meet a broken pipe.
+void let_lan_end_finish(int stream) {
+  shutdown(stream, SHUT_WR);
+  for (std::array<char, 4096> unwanted{}; read(stream, unwanted.data(), unwanted.size()) > 0;) continue;
 }
 
 // Each goes down the lifeline as one byte.
@@ -115,6 +141,10 @@ class AttachCommand final : public Command {
 
   int reach_lan(int stream) {
     const std::string run = running_.require_started(ControlChannel::kPatience).run;
+    RunToJoin facts;
+    run.copy(facts.id.data(), facts.id.size() - 1);
+    if (!network_.empty()) facts.addresses = addresses_of(load_bundle(running_.watcher().bundle()));
+    check_call(write(stream, &facts, sizeof facts), "describe the run");
     for (const int standard : {STDIN_FILENO, STDOUT_FILENO})
       check_call(dup2(stream, standard), "pass frames on");
     const Watcher& watcher = running_.watcher();
@@ -123,10 +153,15 @@ class AttachCommand final : public Command {
   }
 
   std::unique_ptr<Plug> plug_in() const try {
-    if (!network_.empty()) enter_named_network(network_);
-    if (interface_.empty()) return std::make_unique<TapPlug>(tap_.empty() ? "skein%d" : tap_);
+    if (!tap_.empty()) return std::make_unique<TapPlug>(tap_);
+    if (!network_.empty()) {
+      enter_named_network(network_);
+      return std::make_unique<ContainerPlug>();
+    }
     require_spare(interface_);
-    return std::make_unique<WirePlug>(interface_);
+    std::unique_ptr<Plug> plug = std::make_unique<WirePlug>(interface_);
+    require_known_mtu(*plug);
+    return plug;
   } catch (const std::system_error& error) {
     std::string_view remedy;
     if (error.code() == std::errc::operation_not_permitted)
@@ -137,22 +172,28 @@ class AttachCommand final : public Command {
   }
 
   // A tap that is made again has the hardware address that the LAN's members remember.
-  void take_place(const Plug& plug, LanPlace place) const {
+  static void take_place(Plug& plug, LanPlace place, const RunToJoin& run) {
     if (const auto* const tap = dynamic_cast<const TapPlug*>(&plug); tap != nullptr && tap->is_own())
       Netlink{}.set_hardware_address(plug.interface(), place.hardware_address());
-    if (network_.empty()) return;
-    Netlink{}.bring_up(plug.interface());
-    keep_on_lan(plug.interface(), place);
+    if (auto* const container = dynamic_cast<ContainerPlug*>(&plug))
+      container->join(place, run.id.data(), run.addresses);
   }
 
   ExitStatus hold_outer_end(int stream) const {
     for (const int number : {SIGINT, SIGTERM, SIGHUP})
       std::signal(number, SIG_IGN);  // It ends with the stream.
     std::unique_ptr<Plug> plug = plug_in();
+    RunToJoin run;
     LanPlace place;
-    if (write(stream, "", 1) != 1 || recv(stream, &place, sizeof place, MSG_WAITALL) != sizeof place)
+    if (write(stream, "", 1) != 1 || !receive_whole(stream, run) || !receive_whole(stream, place))
       return ExitStatus::kOk;  // The child says what went wrong.
-    take_place(*plug, place);
+    try {
+      take_place(*plug, place, run);
+    } catch (const std::exception&) {
+      plug.reset();
+      let_lan_end_finish(stream);
+      throw;
+    }
     fmt::print("{} is on the LAN of {}: {} {}/24 and {}/120, with the routers {} and {}\n", plug->name(),
                endpoint_, network_.empty() ? "use" : "it has", place.ipv4(), place.ipv6(),
                LanPlace{place.endpoint}.ipv4(), LanPlace{place.endpoint}.ipv6());

@@ -67,6 +67,10 @@ TEST(SegmentRun, LeavesAloneASegmentThatSaysAnythingElse) {
            segment(4, "efgh", [](iphdr&, tcphdr&tcp) { ++tcp.th_ack; }),
            segment(4, "efgh", [](iphdr&, tcphdr&tcp) { ++tcp.th_win; }),
            segment(4, "efgh", [](iphdr&, tcphdr&tcp) { tcp.th_flags |= TH_FIN; }),
+           // Accurate ECN counts in ECE, CWR and AE.
+           segment(4, "efgh", [](iphdr&, tcphdr&tcp) { tcp.th_flags |= 0x40; }),
+           segment(4, "efgh", [](iphdr&, tcphdr&tcp) { tcp.th_flags |= 0x80; }),
+           segment(4, "efgh", [](iphdr&, tcphdr&tcp) { tcp.th_x2 = 1; }),
        }) {
     SegmentRun run{first};
     EXPECT_FALSE(run.extend(other)) << testing::PrintToString(other);
@@ -79,6 +83,9 @@ TEST(SegmentRun, StartsOnlyWithPlainSoundData) {
            [](iphdr&ip, tcphdr&) { ip.frag_off = htons(IP_MF); },
            [](iphdr&ip, tcphdr&) { ip.protocol = IPPROTO_UDP; },
            [](iphdr&, tcphdr&tcp) { tcp.th_flags |= TH_URG; },
+           [](iphdr&, tcphdr&tcp) {
+             tcp.th_flags |= 0x80;
+           },  // A router would cut CWR from all but the first.
            [](iphdr&, tcphdr&tcp) { tcp.th_off = 15; },
            [](iphdr&, tcphdr&tcp) { tcp.th_off = 4; },
            [](iphdr&, tcphdr&tcp) { tcp.th_sum = 1; },

@@ -48,7 +48,20 @@ TEST(WireFrames, EachSegmentInATunnelHasSoundHeaders) {
   }
   EXPECT_EQ(data, "0123456789");
   EXPECT_EQ(numbers, from_hex("fffffffe0000000200000006"));
-  EXPECT_EQ(flags, from_hex("901019"));
+  EXPECT_EQ(flags, from_hex("909099"));
+}
+
+TEST(WireFrames, OnlyClassicEcnKeepsCwrToTheFirstSegment) {
+  const auto ecn_bits = [](uint8_t segment_type) {
+    std::string whole = tcp_in_gre(), bits;
+    whole.replace(kTcpAt + 12, 2, from_hex("51d0"));  // AE, CWR and ECE.
+    Offloads offloads = kInFours;
+    offloads.segment_type = segment_type;
+    for (const std::string& frame : frames_on_wire(whole, offloads)) bits += frame.substr(kTcpAt + 12, 2);
+    return bits;
+  };
+  EXPECT_EQ(ecn_bits(Offloads::kTcp4), from_hex("51d051d051d0"));
+  EXPECT_EQ(ecn_bits(Offloads::kTcp4 | Offloads::kWithEcn), from_hex("51d051505150"));
 }
 
 // RFC 3720, B.4, has the CRC of 32 zeros.
