@@ -7,13 +7,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
-- [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
-- [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
-- [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 
 ## Limits of the design
 
+- [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
+- [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
@@ -533,3 +532,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A ping log's spikes vanished](ping-logs-spikes-vanish.md)
 - [A log or a track that ended before the run held in silence](log-ends-before-the-run.md)
 - [A GeoJSON or NMEA track was told to add a header](track-format-told-to-add-a-header.md)
+- [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
+- [An attached container's packets went round the sky](attached-container-goes-round-the-sky.md)
+- [`attach` corrupted the counter of Accurate ECN](attach-corrupts-accurate-ecn.md)

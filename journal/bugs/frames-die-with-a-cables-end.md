@@ -6,9 +6,9 @@
 
 **Cause.** The frames, and the count of them, are only at that end.
 
-**Fix.** None yet. That page has what was weighed.
+**Fix.** None. That page has what was weighed.
 
 None is possible for a cut, or for the death of the outer machine. Two runs in which the container sends 0 and 800 frames after the cut give the hosts the very same bytes, so they must have the same rows.
 If the outer end alone is killed, another process could count what is left in a tap. It could not count a joined frame that had been read and not yet cut, so the run would have to be `degraded` for the same reason. It would also have to finish a note that the dead process had half written to the stream. That was not built.
 
-**Test.** `tests/open_bugs/test_rows_of_a_cable.py`.
+**Checked** by a model that had not written this, by reading. The argument holds: no rule can give different rows for the same bytes, and the run already says that rows are missing. It is stated as a limit, and its open test is gone.

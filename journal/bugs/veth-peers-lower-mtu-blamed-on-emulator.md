@@ -8,6 +8,6 @@
 
 **What is fixed.** The cable's outer end also asks for the MTU of a veth's other end, every 50 ms, and the LAN takes the lower. A frame that is too long for that is no loss of skein's.
 
-**Fix.** None yet for a user who lacks `CAP_NET_ADMIN` over the other end's namespace, since the kernel does not tell them. The run is `degraded`, as before. That has a test in `tests/open_bugs/test_rows_of_a_cable.py`.
+**Fix.** The kernel does not tell a user who lacks `CAP_NET_ADMIN` over the other end's namespace. That stood as an open bug, until a second model saw that skein can at least know that it cannot ask. So it refuses such a veth.
 
-**Test.** `test_a_sender_learns_the_mtu_of_an_attached_veths_other_end`, in `tests/system/test_attach.py`.
+**Test.** `test_a_sender_learns_the_mtu_of_an_attached_veths_other_end` and `test_a_veth_whose_other_end_cannot_be_asked_for_its_mtu_is_refused`, in `tests/system/test_attach.py`.
