@@ -35,6 +35,7 @@ struct alignas(64) RealPacket {
   NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket drops it,
   DropRule drop_rule = DropRule::kNoRoom;  // and only then does this count.
   bool is_in_loop = false;                 // Set as its TTL runs out.
+  bool is_rough = false;                   // With a lead: it has met more than a cold bucket can tell.
   bool has_routers_delay = false;          // An event between routers has added to `traced_arrival`.
 
   // Where and when it next enters a queue: at a router, or, from the engine to the edge, at its last router.
