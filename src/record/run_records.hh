@@ -6,6 +6,7 @@
 
 #include "base/host_set.hh"
 #include "base/host_stall.hh"
+#include "model/scenario/background.hh"
 #include "model/topology/link_load.hh"
 #include "record/records.hh"
 #include "record/user_second.hh"
@@ -62,6 +63,8 @@ struct RunHeader {
   bool record_loads = false, has_controller = false;
   std::vector<std::string> fleets;  // Their names. Parts before format 7 have none.
   std::vector<AppPlace> apps;       // Those that are to run. Parts before format 8 have none.
+  Background background;
+  double least_sample = 1;  // That the scenario allows, if one would spare most of its work.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };

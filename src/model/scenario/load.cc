@@ -9,6 +9,7 @@
 #include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/migration.hh"
+#include "model/scenario/read_background.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/undone_settings.hh"
@@ -89,16 +90,18 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     throw InputError(
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
   }
+  std::vector<std::string> sets = overrides.sets;
+  for (const auto& [key, value] : overrides.background) sets.push_back("background." + key + "=" + value);
   UsesOfVariables uses;
-  toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
-                                   overrides.varied, overrides.arm, &uses);
+  toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), sets, overrides.varied,
+                                   overrides.arm, &uses);
   refuse_later_format(table);
-  Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",    "on_host_loss",
-                          "arms",     "checks",    "tolerance",    "end_with", "presets",  "time",
-                          "earth",    "shells",    "satellite",    "isl",      "gateway",  "terminal",
-                          "gateways", "terminals", "endpoints",    "apps",     "traffic",  "handover",
-                          "notices",  "events",    "record",       "endpoint", "changes",  "cells",
-                          "pops",     "fibre",     "host_timeout", "routing",  "scaled_by"}};
+  Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",     "on_host_loss",
+                          "arms",     "checks",    "tolerance",    "end_with", "presets",   "time",
+                          "earth",    "shells",    "satellite",    "isl",      "gateway",   "terminal",
+                          "gateways", "terminals", "endpoints",    "apps",     "traffic",   "handover",
+                          "notices",  "events",    "record",       "endpoint", "changes",   "cells",
+                          "pops",     "fibre",     "host_timeout", "routing",  "scaled_by", "background"}};
   Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
   reading.variables = std::move(uses);
   reading.scenario.format =
@@ -108,7 +111,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   read_run(top, reading.scenario, file);
   for (const auto step :
        {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps, read_traffic,
-        size_least_queues, read_events, read_route_tables, read_changes, read_routing})
+        size_least_queues, read_background, read_events, read_route_tables, read_changes, read_routing})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);

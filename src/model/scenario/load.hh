@@ -23,6 +23,8 @@ struct Overrides {
   std::string arm;                  // One of [[arms]], whose settings lie between those two.
   // For endpoints that name none. It is written into the scenario, so all hosts and runs of it have the same.
   std::string congestion_control;
+  // Keys of [background] that have options of their own, such as --sample. They count as the last `sets`.
+  std::map<std::string, std::string> background;
 };
 
 struct LoadedScenario {

@@ -12,6 +12,7 @@
 #include "base/time.hh"
 #include "model/orbit/earth.hh"
 #include "model/orbit/shell_spec.hh"
+#include "model/scenario/background.hh"
 #include "model/scenario/control_settings.hh"
 #include "model/scenario/link_trace.hh"
 #include "model/scenario/own_links.hh"
@@ -302,6 +303,8 @@ struct Traffic {
   std::vector<uint32_t> satellites;   // Unless empty, these send in place of `from`. In ascending order.
   // If they have no `to`: each sends to the nearest gateway of this entry of Scenario::gateway_sets.
   std::optional<uint32_t> gateway_set;
+  // False if it runs whole under any sample. Its `rate_bps` and `sizes` are always the whole load's.
+  bool can_be_sampled = false;
 };
 
 // Its OutageSettings are what terminals inherit.
@@ -439,6 +442,7 @@ struct Scenario {
   std::vector<Cell> cells;
   std::vector<App> apps;
   std::vector<Traffic> traffic;
+  Background background;
   std::vector<std::vector<uint32_t>> gateway_sets;  // Positions in `gateways`.
   HandoverSettings handover;
   ControlSettings control;

@@ -21,6 +21,7 @@ RunHeader describe_network(const Network& network) {
   header.user_entries = describe_users(scenario);
   header.record_loads = scenario.control.records_loads;
   header.has_controller = scenario.control.has_controller();
+  header.background = scenario.background;
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   std::ranges::move(doubtful_links(network), std::back_inserter(header.warnings));

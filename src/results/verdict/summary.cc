@@ -314,7 +314,9 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   summary.mean_delay_ns = mean_delay_ns(summary.totals);
   // Format 1 did not record all that it did out of order in real time.
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
-  summary.exact = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
+  summary.repeatable = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
+  summary.background = header.background;
+  summary.exact = summary.repeatable && header.background.is_exact();
   judge(summary, header, hosts, evidence);
   if (header.format > 2 && !summary.blame &&
       (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))

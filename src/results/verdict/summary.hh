@@ -77,8 +77,10 @@ struct Summary {
   uint64_t seed = 0;
   bool offline = false;
   Sync sync = Sync::kExact;
-  bool in_order = false;  // No hop ran out of order.
-  bool exact = false;     // Nor has a fault changed a fate.
+  bool in_order = false;    // No hop ran out of order.
+  bool repeatable = false;  // Nor has a fault changed a fate.
+  bool exact = false;       // Nor is any setting of `background` on.
+  Background background;
   Proof proof = Proof::kNotNeeded;
   std::string replay_of;
   bool running = false;

@@ -164,6 +164,13 @@ void add_counts(Json& json, const Summary& summary) {
   json["emulator"] = {{"dropped_packets", totals.emulator_drops}, {"lost_records", summary.lost_records}};
 }
 
+// Only the settings that are on. The verdict's line and the report name each by its key, less any "_ns".
+Json background_json(const Background& background) {
+  Json json = Json::object();
+  if (background.sample < 1) json["sample"] = background.sample;
+  return json;
+}
+
 Json app_json(const AppExit& app, uint32_t part_format) {
   if (app.is_lost) return {{"name", app.name}, {"status", nullptr}, {"failed", false}, {"lost", true}};
   Json entry{
@@ -221,6 +228,10 @@ std::string to_json(const Summary& summary) {
     json["host_timeout_ns"] = summary.host_timeout.count();
     json["stalls"] = stalls_json(summary.hosts);
     json["notices_read"] = summary.notices_read;
+  }
+  if (summary.part_format > 8) {
+    json["repeatable"] = summary.repeatable;
+    json["background"] = background_json(summary.background);
   }
   json["nodes"] = {
       {"satellites", summary.satellites}, {"terminals", summary.terminals}, {"gateways", summary.gateways}};

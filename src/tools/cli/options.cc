@@ -25,6 +25,14 @@ void add_scenario_options(CLI::App& app, ScenarioOptions& options, std::vector<s
          "--scale", options.overrides.scale,
          "Study thinner or fatter links: multiply satellite, ISL and gateway rates, and synthetic traffic")
       ->type_name("K");
+  const auto add_background = [&](const std::string& key, const char* type, const char* help) {
+    app.add_option_function<std::string>(
+           "--" + key,
+           [&options, key](const std::string& value) { options.overrides.background[key] = value; }, help)
+        ->type_name(type);
+  };
+  add_background("sample", "K",
+                 "Run this share of the synthetic packets, each standing for 1/K, at true link rates");
   CLI::Option* const arm =
       arms != nullptr
           ? app.add_option("--arm", *arms, "Do only this one of the scenario's arms; repeatable")

@@ -39,6 +39,18 @@ std::string stage(const Json& summary) {
   return fmt::format("{:5.1f} of {:g} s", time, duration);
 }
 
+// Such as " (sample 0.05, lead 200 ms)". Empty if the background was exact.
+std::string background_of(const Json& summary) {
+  const Json background = summary.value("background", Json::object());
+  std::vector<std::string> settings;
+  for (const auto& [key, value] : background.items()) {
+    settings.push_back(key.ends_with("_ns")
+                           ? fmt::format("{} {:g} ms", key.substr(0, key.size() - 3), 1e3 * seconds(value))
+                           : fmt::format("{} {:g}", key, value.get<double>()));
+  }
+  return settings.empty() ? "" : fmt::format(" ({})", fmt::join(settings, ", "));
+}
+
 std::string hosts_down(const Json& summary) {
   std::vector<std::string> names;
   for (const Json& host : summary.at("hosts")) {
@@ -125,6 +137,7 @@ std::string describe_summary(const Json& summary) {
   const bool running = summary.at("running");
   std::string text =
       fmt::format("{}: {}", printable(summary.at("name")), summary.at("verdict").get<std::string>());
+  text += background_of(summary);
   if (running) {
     text += fmt::format(" so far, at {:.1f} of {:g} s", seconds(summary.at("time_ns")),
                         seconds(summary.at("duration_ns")));

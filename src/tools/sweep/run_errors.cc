@@ -172,7 +172,7 @@ std::string lack_of_tables(const std::filesystem::path& result) {
 std::string flaw_of_run(const nlohmann::json& summary) {
   const nlohmann::json &verdict = summary.at("verdict"), &stop = summary.at("stopped");
   if (verdict == "degraded" || verdict == "incomplete") return "the run is " + verdict.get<std::string>();
-  if (!summary.value("exact", false)) return "the run is not exact";
+  if (!summary.value("repeatable", summary.value("exact", false))) return "the run is not exact";
   if (!stop.is_null() && stop.at("reason") == "behind") return "the run fell behind and stopped";
   for (const std::string& reason : summary.at("reasons").get<std::vector<std::string>>()) {
     if (!is_about_timing_alone(reason)) return reason.substr(0, reason.find(';'));

@@ -89,6 +89,7 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
       axes_(std::move(axes)) {
   for (const std::string& set : overrides.sets) origin_ += " --set " + set;
   if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
+  for (const auto& [key, value] : overrides.background) origin_ += fmt::format(" --{} {}", key, value);
   if (offline) origin_ += " --offline";
   const ScenarioFile source(scenario);
   // Differences are from the first arm, so the scenario's order holds.

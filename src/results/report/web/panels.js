@@ -52,6 +52,9 @@ export function about(summary) {
     summary.duration_ns > 0 && span(summary.duration_ns),
     summary.stopped && `stopped at ${span(summary.stopped.time_ns)}`,
     summary.offline && 'offline',
+    ...Object.entries(summary.background ?? {})
+        .map(
+            ([key, value]) => key.endsWith('_ns') ? `${key.slice(0, -3)} ${span(value)}` : `${key} ${value}`),
     summary.version && `seed ${summary.seed} · skein ${summary.version}`,
   ];
   return facts.filter(Boolean).join(' · ');

@@ -1,0 +1,14 @@
+#include "model/scenario/read_background.hh"
+
+#include "model/scenario/reading.hh"
+
+namespace skein {
+
+void read_background(Reading& reading) {
+  if (!reading.top.has("background")) return;
+  Section& section = reading.top.table("background", {"sample"});
+  Background& background = reading.scenario.background;
+  background.sample = section.number("sample", Background::kLeastSample, 1, 1);
+}
+
+}  // namespace skein
