@@ -14,7 +14,7 @@ foreach(folder IN ITEMS
     record
     apps/sandbox apps/launcher apps/api
     dataplane/packet dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/queue
-    dataplane/cell dataplane/keepers dataplane/engine dataplane/access dataplane/io dataplane/edge
+    dataplane/cell dataplane/keepers dataplane/front dataplane/engine dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay
     cluster/transport cluster/store cluster/clock cluster/membership cluster/agreement cluster/mesh cluster/capacity
     cluster/archive cluster/protocol cluster/run cluster/host

@@ -20,6 +20,11 @@ EXIT_STATUS = {"valid": (0, 6), "usable": (0, 6), "late": (4,), "degraded": (3,)
 MAX_DRIFT = 500e-6  # The most that Linux slews a clock.
 
 
+def _is_repeatable(summary: dict[str, Any], untold: bool = False) -> bool:
+    """Before part format 9 that was `exact`, which a setting of [background] now rules out too."""
+    return bool(summary.get("repeatable", summary.get("exact", untold)))
+
+
 def _light_time_ns(first: dict[str, Any], second: dict[str, Any]) -> float:
     """Straight through the smallest Earth, less a margin for geodetic latitude: no path is shorter."""
 
@@ -83,7 +88,7 @@ def _has_late_releases(summary: dict[str, Any]) -> bool:
     """More than its verdict allows."""
     releases = summary["releases"]
     if summary["verdict"] == "usable":
-        is_excused = summary["exact"] and summary["real"]["delivered"] > 0
+        is_excused = _is_repeatable(summary) and summary["real"]["delivered"] > 0
         return not (is_excused and releases["max_late_ns"] <= USABLE_WITHIN)
     return bool(releases["late"] + releases["out_of_order"] > LATE_SHARE * releases["total"])
 
@@ -105,7 +110,7 @@ def _is_too_late(evidence: Evidence) -> bool:
     endpoints = evidence.result.endpoints
     return bool(
         summary["epochs"]["late"]
-        or (by_pair and not summary.get("exact", True) and summary.get("proof") != "replayed")
+        or (by_pair and not _is_repeatable(summary, True) and summary.get("proof") != "replayed")
         or _has_late_releases(summary)
         or _has_late_notices(evidence)
         or sum(map(sum, by_pair.values())) > LATE_SHARE * sum(map(len, by_pair.values()))
@@ -143,7 +148,7 @@ def _order(evidence: Evidence) -> Iterator[str]:
         yield f"{slipped} rows slipped, but the summary counts {summary['real']['slipped']}"
     if slipped or out_of_order:
         disorder = f"{slipped} rows slipped and {out_of_order} releases were out of order"
-        if summary["exact"]:
+        if _is_repeatable(summary):
             yield f"the run is called exact, though {disorder}"
         if summary["sync"] == "exact":
             yield f"hosts were to wait for each other, yet {disorder}"
@@ -152,8 +157,8 @@ def _order(evidence: Evidence) -> Iterator[str]:
 def _exact_answers(evidence: Evidence) -> Iterator[str]:
     """However late it was and wherever its planes moved, a run in order is its replay up to any fault."""
     summary = evidence.result.summary
-    is_in_order = summary.get("exact") or summary.get("sync") == "exact"
-    if summary.get("part_format", 1) > 3 and summary["exact"]:
+    is_in_order = _is_repeatable(summary) or summary.get("sync") == "exact"
+    if summary.get("part_format", 1) > 3 and _is_repeatable(summary):
         if evidence.result.lost_hosts or summary["real"]["host_lost"] or summary["synthetic"]["host_lost"]:
             yield "the run is called exact, though a host or a packet was lost"
     for told in evidence.record.told:

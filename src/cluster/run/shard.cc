@@ -72,11 +72,19 @@ std::vector<HostPower> powers_of(const ShardLayout& layout, const RunPlan& plan,
   return powers;
 }
 
+Scenario fit_for(const RunPlan& plan, Scenario scenario) {
+  if (scenario.background.has_lead() && plan.hosts.size() > 1)
+    throw InputError("background.lead works on one host only; run without it, or on one host");
+  if (scenario.background.has_lead() && !plan.offline)
+    throw InputError("background.lead works only with --offline");
+  return scenario;
+}
+
 }  // namespace
 
 ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
                          const ExchangePowers& exchange)
-    : network(std::move(scenario)),
+    : network(fit_for(plan, std::move(scenario))),
       demand(network),
       placement(place(network, demand, plan.hosts, powers_of(*this, plan, host, has_network, exchange))),
       threads(plan_threads(
@@ -130,6 +138,7 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
+  engine_.run_ahead();
 }
 
 Shard::~Shard() {

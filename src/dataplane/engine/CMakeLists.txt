@@ -1,4 +1,4 @@
-skein_library(engine skein_peers skein_cell skein_keepers PkgConfig::highway TESTS_USE skein_access)
+skein_library(engine skein_peers skein_cell skein_keepers skein_front PkgConfig::highway TESTS_USE skein_access)
 
 # The oracle takes real packets from one endpoint to another.
 if(TARGET forward_test)

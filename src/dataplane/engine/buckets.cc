@@ -36,6 +36,8 @@ BucketStore::BucketStore(const Network& network, unsigned workers) : loads(worke
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());
   }
+  if (network.scenario().background.has_lead())
+    counts.emplace_back(network.routers()).touch(network.routers());
   const uint32_t foreseen = 4 * network.satellites() + 2 * network.link_plan().most_at_once() +
                             2 * network.gateways() * network.scenario().gateway.antennas;
   most_links = foreseen + 2 * StandingOrders::kMostPairsForEach * network.satellites();
@@ -49,6 +51,7 @@ Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, 
     : network_(setup.network),
       host_(setup.host),
       may_outlive_a_host_(setup.may_outlive_a_host()),
+      runs_all_(setup.is_front),
       worker_(worker),
       store_(store),
       cursor_(cursor),
@@ -90,7 +93,8 @@ std::optional<Nanos> Buckets::lookahead_in(const Epoch& next) {
 }
 
 bool Buckets::runs(const Slot& slot, NodeId satellite) const {
-  return slot.worker_of[index_of(satellite)] == worker_ && slot.host_of[index_of(satellite)] == host_;
+  return runs_all_ ||
+         (slot.worker_of[index_of(satellite)] == worker_ && slot.host_of[index_of(satellite)] == host_);
 }
 
 // Every worker waits for the last at a slot's start, and a new slot's tables are in no cache. So all but the
@@ -159,7 +163,7 @@ void Buckets::take_over(const Epoch& first) {
   }
   for (uint32_t gateway = network_.satellites(); gateway < network_.routers(); ++gateway)
     routers_[gateway].links = links_ + slot.first_link[gateway];
-  last_worker_of_ = slot.worker_of;
+  if (!runs_all_) last_worker_of_ = slot.worker_of;
 
   border_.swap(coming_.border);
   coming_.next_router = 0;
@@ -365,6 +369,25 @@ void Buckets::count_lately_used() {
   for (uint32_t word = 0; word < refreshed_.size(); ++word) {
     for (uint64_t bits = refreshed_[word]; bits != 0; bits &= bits - 1)
       count(word * 64 + std::countr_zero(bits));
+  }
+}
+
+void Buckets::show_busy_after(TickTime time,
+                              const std::function<void(NodeId, uint32_t, TickTime)>& look) const {
+  const Slot& slot = *epoch_->slot;
+  for (uint32_t word = 0; word < refreshed_.size(); ++word) {
+    for (uint64_t bits = refreshed_[word]; bits != 0; bits &= bits - 1) {
+      const uint32_t number = word * 64 + std::countr_zero(bits);
+      const NodeId router{number};
+      const bool is_satellite = network_.is_satellite(router);
+      if (is_satellite && !runs(slot, router)) continue;
+      if (is_satellite && routers_[number].busy_until > time)
+        look(router, kNoSuchLink, routers_[number].busy_until);
+      for (uint32_t link = slot.first_link[number]; link < slot.first_link[number + 1]; ++link) {
+        if ((is_satellite || runs(slot, slot.links[link].to)) && links_[link].queue.busy_until > time)
+          look(router, link, links_[link].queue.busy_until);
+      }
+    }
   }
 }
 

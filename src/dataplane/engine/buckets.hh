@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -102,7 +103,7 @@ struct BucketStore {
 
   // Each worker has a state for every router, and copies a satellite's queue when it takes it over.
   std::vector<HugeArray<RouterState>> routers;
-  std::vector<HugeArray<RouterCounts>> counts;
+  std::vector<HugeArray<RouterCounts>> counts;  // With a lead, one more has the front's real packets.
   // Links are numbered afresh in each slot, so even and odd slots have an array each.
   std::array<HugeArray<LinkState>, 2> links;
   uint32_t most_links = 0;
@@ -170,12 +171,11 @@ class Buckets {
   }
   TickTime link_busy_until(uint32_t link) const { return links_[link].queue.busy_until; }
 
-  // For a packet that leaves the sky at this gateway, and so never passes it as a router.
-  void count_landing(NodeId gateway, uint32_t bytes) {
-    RouterCounts& counts = store_.counts[worker_][index_of(gateway)];
-    counts.packets.add(1);
-    counts.bytes.add(bytes);
-  }
+  RouterCounts& counts_of(NodeId router) { return store_.counts[worker_][index_of(router)]; }
+
+  // Gives `look` each of its buckets that has had a packet in this epoch, or in the last, and is busy after
+  // `time`: its router, its link or else kNoSuchLink, and until when.
+  void show_busy_after(TickTime time, const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
 
   // Call it before so many hops.
   void make_room_to_count(size_t hops);
@@ -183,12 +183,6 @@ class Buckets {
   void count_all();
   // The same for those that have had packets in this epoch.
   void count_lately_used();
-  // For a packet that has passed the router, and must do so again to find another link.
-  void count_return(NodeId router, uint32_t bytes) {
-    RouterCounts& counts = store_.counts[worker_][index_of(router)];
-    counts.returned_packets.add(1);
-    counts.returned_bytes.add(bytes);
-  }
   // All that this worker has taken through that router's own bucket.
   LinkTally passed_by(NodeId router) const;
   LoadStore& loads() { return store_.loads; }
@@ -231,7 +225,7 @@ class Buckets {
 
   const Network& network_;
   HostId host_;
-  bool may_outlive_a_host_;
+  bool may_outlive_a_host_, runs_all_;
   unsigned worker_;
   BucketStore& store_;
   EpochCursor& cursor_;

@@ -24,16 +24,17 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealE
       fates_(fates),
       post_(post),
       waiting_(pools.expected_per_worker / 8),
-      held_(setup.network, setup.network.has_outages() ? pools.expected_per_worker / 4 : 0) {}
+      held_(setup.network, setup.network.has_outages() ? pools.expected_per_worker / 4 : 0),
+      all_own_(setup.is_front ? setup.network.satellites() : 0) {}
 
 // `owner` gives the satellite whose worker runs a packet's next router, or kNoNode.
 template <typename Owner>
 void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner) {
   const HostId* const host_of = slot.host_of.data();
-  const uint8_t* const worker_of = slot.worker_of.data();
+  const uint8_t* const worker_of = (setup_.is_front ? all_own_ : slot.worker_of).data();
   const HostId host = setup_.host;
   const unsigned own_worker = worker_;
-  const bool is_only_host = setup_.placement.hosts == 1;
+  const bool is_only_host = setup_.placement.hosts == 1 || setup_.is_front;
   Outbox<TimedPacket>* const outboxes = &post_.to_worker(0);
   for (TimedPacket& one : packets) {
     const NodeId satellite = owner(slot, one.packet);

@@ -129,6 +129,8 @@ class Dispatcher {
 
   // False, leaving the packet alone, if it stays with this worker.
   [[gnu::always_inline]] bool send_away(Packet& packet, RunTime time, const Slot& slot) {
+    if (setup_.is_front) [[unlikely]]
+      return false;
     const Course course = packet.course;
     // A packet with no way on uses no bucket, so any worker can end it.
     const NodeId satellite = owner_of(setup_.network, slot, course.node(), course.column(), keys_.of(packet));
@@ -167,6 +169,7 @@ class Dispatcher {
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
   FarPackets<Far> held_;
+  const std::vector<uint8_t> all_own_;  // In the front, this takes the place of Slot::worker_of.
 };
 
 }  // namespace skein

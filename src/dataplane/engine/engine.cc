@@ -7,6 +7,7 @@
 #include "base/session_priority.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/engine/birth_drawer.hh"
+#include "dataplane/engine/front.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/wait_meter.hh"
 #include "dataplane/engine/worker.hh"
@@ -26,6 +27,15 @@ unsigned spare_cores(const EngineSetup& setup) {
   return shared - std::min(shared, plan.threads());
 }
 
+// With a lead, the workers follow the front and not the clock.
+EngineSetup setup_of_workers(EngineSetup setup) {
+  if (!setup.network.scenario().background.has_lead()) return setup;
+  ensure(setup.placement.hosts == 1, "a run with a lead has one host");
+  setup.threads = setup.threads.of_background();
+  setup.clock = nullptr;
+  return setup;
+}
+
 }  // namespace
 
 struct Engine::Parts {
@@ -39,9 +49,9 @@ struct Engine::Parts {
     RunTime low_watermark(RunTime now) override {
       if (!parts.setup.is_offline() && parts.setup.fence.is_open(now) && parts.carries_frames)
         parts.border->wait_no_longer(now);
-      return parts.watermarks.low_watermark();
+      return std::min(parts.watermarks.low_watermark(), parts.lead ? parts.lead->feed.horizon() : kNever);
     }
-    bool work_ahead() override { return drawer.draw(); }
+    bool work_ahead() override { return drawer.draw() || (parts.lead && parts.lead->plan.work_ahead()); }
     void keep_up(RunTime time) override { drawer.move_to(time); }
     bool is_in_lull(RunTime time) override { return parts.lull.holds_at(time); }
 
@@ -51,14 +61,14 @@ struct Engine::Parts {
   };
 
   explicit Parts(const EngineSetup& given)
-      : setup(given),
+      : setup(setup_of_workers(given)),
         slabs(setup),
         timeline(setup.network,
                  {.threads = setup.threads.builders,
                   .cores = setup.threads.other_cores,
                   .start_threads = std::max(setup.threads.threads(), usable_cores() / setup.placement.hosts),
-                  .spare_cores = spare_cores(setup),
-                  .keeps_time = !setup.is_offline(),
+                  .spare_cores = spare_cores(given),
+                  .keeps_time = !given.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
@@ -77,21 +87,32 @@ struct Engine::Parts {
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
         mover({setup, pools, buckets, managed_queues, downlinks, transit, exchange, real_exits, border}),
-        uplink_mover(setup, exchange, watermarks, transit),
-        wait_meter(setup, watermarks, timeline) {
+        uplink_mover(setup, exchange, watermarks, transit) {
     if (setup.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
     if (!setup.demand.connections().empty())
       users = std::make_unique<UserStore>(setup.network, setup.demand.connections());
-    const Worker::Shared shared{setup,          timeline, pools,        births, downlinks,  buckets,
-                                managed_queues, exchange, real_exits,   ledger, watermarks, transit,
-                                handoffs,       mover,    uplink_mover, lull,   users.get()};
+    if (setup.network.scenario().background.has_lead()) lead = std::make_unique<Lead>(setup, timeline);
+    const Worker::Shared shared{setup,          timeline, pools,        births, downlinks,   buckets,
+                                managed_queues, exchange, real_exits,   ledger, watermarks,  transit,
+                                handoffs,       mover,    uplink_mover, lull,   users.get(), lead.get()};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
-      wait_meter.watch(scheduler.emplace_back(*this, number).scheduler);
+      scheduler.emplace_back(*this, number);
+    if (lead) front = std::make_unique<Front>(given, shared);
+    front ? meter_waits(*front) : meter_waits(*this);
   }
+
+  // Only the stage that has the clock.
+  void meter_waits(const auto& stage) {
+    wait_meter.emplace(stage.setup, stage.watermarks, timeline);
+    for (const auto& thread : stage.scheduler) wait_meter->watch(thread.scheduler);
+  }
+
+  // Applies `use` to the stage that has the real packets.
+  decltype(auto) with_real(const auto& use) { return front ? use(*front) : use(*this); }
 
   LocalShare local_share() {
     LocalShare share{setup.placement.hosts, setup.host, setup.threads.slabs()};
@@ -132,16 +153,19 @@ struct Engine::Parts {
         inbox->show_all([&](const TimedPacket& one) { census.add(one.packet); });
     }
     census.reconcile(pools);
+    if (!front) return;
+    Census in_front;
+    front->worker.add_to(in_front);
+    in_front.reconcile(front->pools);
   }
 
-  // Starts each of the scheduler's threads, on its core.
-  void launch(const std::function<void(Thread&)>& job) {
-    const ThreadPlan& plan = setup.threads;
+  // Starts each of the plan's threads, on its core.
+  void launch(const ThreadPlan& plan, const std::function<void(unsigned)>& job) {
     for (unsigned number = 0; number < plan.threads(); ++number) {
-      threads.emplace_back([this, &plan, job, number] {
+      threads.emplace_back([&plan, job, number] {
         guarded([&] {
           settle_thread(plan, number);
-          job(scheduler[number]);
+          job(number);
         });
       });
     }
@@ -164,10 +188,12 @@ struct Engine::Parts {
   PlaneMover mover;
   UplinkMover uplink_mover;
   Lull lull;
-  WaitMeter wait_meter;
   std::optional<SessionPriority> priority;
   std::optional<Border> border;
   std::unique_ptr<UserStore> users;
+  std::unique_ptr<Lead> lead;
+  std::unique_ptr<Front> front;
+  std::optional<WaitMeter> wait_meter;
   std::deque<EdgeIngress> edge_ports;
   std::vector<std::unique_ptr<Worker>> workers;
   std::vector<Task*> worker_tasks;
@@ -182,8 +208,8 @@ struct Engine::Parts {
 
 Engine::Engine(const EngineSetup& setup) : parts_(std::make_unique<Parts>(setup)) {
   parts_->timeline.wait_until_ready();
-  parts_->launch([](Parts::Thread& thread) {
-    while (thread.drawer.draw()) {
+  parts_->launch(parts_->setup.threads, [this](unsigned number) {
+    while (parts_->scheduler[number].drawer.draw()) {
     }
   });
   parts_->threads.clear();
@@ -195,25 +221,48 @@ Engine::~Engine() {
 
 Timeline& Engine::timeline() { return parts_->timeline; }
 BirthGaps& Engine::birth_gaps() { return parts_->births.gaps(); }
-RealPool& Engine::real_pool() { return parts_->pools.real; }
+RealPool& Engine::real_pool() {
+  return parts_->with_real([](auto& stage) -> RealPool& { return stage.pools.real; });
+}
 
 EnginePort& Engine::open_edge_port() {
-  return parts_->edge_ports.emplace_back(parts_->setup, parts_->timeline, parts_->exchange,
-                                         parts_->watermarks, parts_->real_exits);
+  return parts_->with_real([this](auto& stage) -> EnginePort& {
+    return parts_->edge_ports.emplace_back(stage.setup, parts_->timeline, stage.exchange, stage.watermarks,
+                                           stage.real_exits);
+  });
 }
 
 PeerPort& Engine::peer_port() { return parts_->border.value(); }
 
-void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
-  parts_->exchange.sync = sync;
-  parts_->real_exits.connect(edge);
-  parts_->tasks = std::move(tasks);
-  parts_->carries_frames = parts_->border && !parts_->tasks.empty();
-  parts_->tasks.push_back(&parts_->wait_meter);
-  parts_->launch([this](Parts::Thread& thread) { thread.scheduler.run(parts_->tasks, parts_->finishing); });
+void Engine::run_ahead() {
+  if (!parts_->lead || !parts_->threads.empty()) return;
+  parts_->launch(parts_->setup.threads,
+                 [this](unsigned number) { parts_->scheduler[number].scheduler.run({}, parts_->finishing); });
+  const Feed& feed = parts_->lead->feed;
+  while (!parts_->front->setup.is_offline() && feed.written_until() + Feed::kPageSpan <= feed.horizon() &&
+         std::ranges::none_of(parts_->worker_tasks, &Task::is_broken))
+    std::this_thread::sleep_for(Feed::kPageSpan);
 }
 
-void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }
+void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
+  parts_->exchange.sync = sync;
+  parts_->with_real([edge](auto& stage) { stage.real_exits.connect(edge); });
+  parts_->tasks = std::move(tasks);
+  parts_->carries_frames = parts_->border && !parts_->tasks.empty();
+  parts_->tasks.push_back(&*parts_->wait_meter);
+  run_ahead();
+  parts_->with_real([this](auto& stage) {
+    parts_->launch(stage.setup.threads, [this, &stage](unsigned number) {
+      stage.scheduler[number].scheduler.run(parts_->tasks, parts_->finishing);
+    });
+  });
+}
+
+// The background may be a whole lead further on, and a replay must have the same.
+void Engine::stop_traffic(RunTime time) {
+  const Nanos lead = parts_->setup.network.scenario().background.lead;
+  parts_->births.stop_at(std::min(time, kNever - lead) + lead);
+}
 void Engine::lose(HostId peer) { parts_->border.value().lose(peer); }
 void Engine::take_down(HostId host, RunTime time) { parts_->exchange.take_down(host, time); }
 
@@ -221,11 +270,14 @@ void Engine::finish() {
   parts_->finishing = true;
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
-  parts_->wait_meter.finish();
+  if (parts_->front) parts_->front->worker.finish();
+  parts_->wait_meter->finish();
   if (kIsChecked) parts_->audit_packets();
 }
 
-RunTime Engine::progress() const { return parts_->ledger.reported(); }
+RunTime Engine::progress() const {
+  return parts_->with_real([](auto& stage) { return stage.ledger.reported(); });
+}
 
 bool Engine::have_all_passed(RunTime time) const {
   return time < progress() && (!parts_->border || time < parts_->border->peers_progress());
@@ -239,14 +291,23 @@ bool Engine::is_drained() const {
 
 Totals Engine::totals() const {
   Totals sum = parts_->with_border(parts_->ledger.totals());
+  if (parts_->front) sum = Front::add(sum, parts_->front->ledger.totals());
   // Workers' counts are from slightly different moments, so a few packets may seem freed but never taken.
   sum.in_flight = static_cast<uint64_t>(std::max<int64_t>(static_cast<int64_t>(sum.in_flight), 0)) +
-                  parts_->pools.real.in_use();
+                  parts_->with_real([](auto& stage) { return stage.pools.real.in_use(); });
   return sum;
 }
 
 std::vector<Checkpoint> Engine::take_checkpoints() {
-  std::vector<Checkpoint> checkpoints = parts_->ledger.take_checkpoints();
+  std::vector<Checkpoint> checkpoints;
+  if (parts_->front) {
+    checkpoints = parts_->front->ledger.take_checkpoints();
+    const std::vector<Checkpoint> ahead = parts_->ledger.take_checkpoints(checkpoints.size());
+    for (size_t at = 0; at < checkpoints.size(); ++at)
+      checkpoints[at].totals = Front::add(ahead.at(at).totals, checkpoints[at].totals);
+  } else {
+    checkpoints = parts_->ledger.take_checkpoints();
+  }
   for (Checkpoint& checkpoint : checkpoints) checkpoint.totals = parts_->with_border(checkpoint.totals);
   return checkpoints;
 }
@@ -257,10 +318,10 @@ std::vector<UserSecond> Engine::take_user_seconds() {
 
 std::vector<LinkLoads> Engine::take_loads() { return parts_->buckets.loads.take(); }
 
-std::vector<Waits> Engine::take_waits() { return parts_->wait_meter.take(); }
+std::vector<Waits> Engine::take_waits() { return parts_->wait_meter->take(); }
 
 Effort Engine::take_effort() {
-  Effort effort = parts_->wait_meter.take_effort(totals());
+  Effort effort = parts_->wait_meter->take_effort(totals());
   if (parts_->border) effort.from = parts_->border->take_inflows();
   return effort;
 }

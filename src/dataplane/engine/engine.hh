@@ -33,11 +33,14 @@ class Engine {
   // Requires more than one host. Use it after start().
   PeerPort& peer_port();
 
+  // With a lead, starts the background, and returns once it is that far ahead. Call it before start(), once
+  // every cursor is made.
+  void run_ahead();
   // Workers wait for run time 0. `edge` may be null if there is no real packet. The threads also run
   // `tasks`, until finish().
   void start(EdgePort* edge, Sync sync = Sync::kExact, std::vector<Task*> tasks = {});
-  // Offers no synthetic packet more than 2 ms after `time`. Without this call they stop at the scenario's
-  // duration.
+  // Offers no synthetic packet more than 2 ms after `time`. A lead adds to that. Without this call they stop
+  // at the scenario's duration.
   void stop_traffic(RunTime time);
   // From now on this peer is not waited for, and packets for its nodes are host_lost.
   void lose(HostId peer);
@@ -46,7 +49,7 @@ class Engine {
   // Stops the workers wherever they are. Call before destroying the edge.
   void finish();
 
-  // The run time through which every worker has released everything.
+  // The run time through which every worker has released everything. With a lead, that is the front's.
   RunTime progress() const;
   // Whether every host that is not lost is known to have run the window that has `time`.
   bool have_all_passed(RunTime time) const;

@@ -14,6 +14,11 @@ DropRule why_refused(TickTime busy_until, TickTime arrival) {
   return RateSchedule::waits_too_long(busy_until, arrival) ? DropRule::kWaitLimit : DropRule::kNoRoom;
 }
 
+// With what it has `waited` in a managed queue.
+Ticks wait_behind(TickTime busy_until, TickTime arrival, std::optional<Nanos> waited) {
+  return std::max(busy_until - arrival, Ticks{0}) + waited.value_or(Nanos{0});
+}
+
 }  // namespace
 
 Forwarder::Forwarder(const Parts& parts)
@@ -36,7 +41,7 @@ void Forwarder::adopt(const Epoch& epoch) {
     meter_->adopt(epoch);
     plain_hops_.count_in({&my_.buckets.link(0), meter_->links(), meter_->satellites()});
   }
-  downlinks_.adopt(epoch);
+  if (my_.desk == nullptr) downlinks_.adopt(epoch);
   plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
   queues_.adopt(epoch);
   if (watch_) watch_->adopt(epoch);
@@ -53,6 +58,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
+  if (my_.tap != nullptr) my_.tap->copy(due, window_start);
   fetch_real_packets(due);
   unsure_.look_ahead(window_start);
   if (meter_ && my_.setup.network.scenario().control.balances)
@@ -73,7 +79,7 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
 }
 
 [[gnu::always_inline]] inline void Forwarder::end_at_gateway(Packet packet, RunTime arrival) {
-  my_.buckets.count_landing(packet.course.node(), my_.fates.bytes_of(packet));
+  my_.buckets.counts_of(packet.course.node()).count_one(my_.fates.bytes_of(packet));
   my_.deliveries.add(std::move(packet), arrival);
 }
 
@@ -94,6 +100,12 @@ std::span<TimedPacket> Forwarder::end_beside_servers(std::span<TimedPacket> land
 }
 
 void Forwarder::send_leavers(RunTime window_start) {
+  // No real packet shares a synthetic terminal's link.
+  if (my_.desk != nullptr) {
+    for (TimedPacket& one : std::span<TimedPacket>{leavers_[Exit::kDown]})
+      my_.fates.buffers().give_back(std::move(one.packet));
+    leavers_[Exit::kDown].clear();
+  }
   const std::span<TimedPacket> relayed = end_beside_servers(leavers_[Exit::kGateway]),
                                going_down = leavers_[Exit::kDown];
   const Nanos relay_delay = my_.setup.network.scenario().gateway.delay;
@@ -109,9 +121,11 @@ void Forwarder::send_leavers(RunTime window_start) {
   my_.dispatcher.send_to_satellites(leavers_[Exit::kAway], *slot_);
   for (TimedPacket& one : leavers_[Exit::kDestination]) end_at_gateway(std::move(one.packet), one.time);
   my_.dispatcher.send_from_gateways(relayed, *slot_);
-  downlinks_.book_all(
-      my_.cells != nullptr ? my_.cells->send_down(going_down, my_.cursor, *slot_, window_start) : going_down,
-      *epoch_, window_start);
+  if (my_.desk == nullptr)
+    downlinks_.book_all(my_.cells != nullptr
+                            ? my_.cells->send_down(going_down, my_.cursor, *slot_, window_start)
+                            : going_down,
+                        *epoch_, window_start);
   for (Batch<TimedPacket>& list : leavers_.by_exit) list.clear();
   if (leavers_.refused.size() != 0) drop_refused();
   for (TimedPacket& one : std::span<TimedPacket>{leavers_.lost})
@@ -139,6 +153,7 @@ void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
+  if (const RealPacket* const real = in_front(packet)) my_.desk->learn(real->entry, reached);
   if (ends_here(packet, reached)) return std::nullopt;
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
@@ -164,11 +179,13 @@ std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, s
   const NodeId node = packet.course.node();
   const uint8_t port = port_for(packet);
   const uint32_t bytes = my_.fates.bytes_of(packet), link = slot_->first_link[index_of(node)] + port;
+  const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
   const std::optional<TickTime> enters =
       watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet), waited.value_or(Nanos{0}))
              : my_.buckets.pass_router(node, reached, bytes);
+  if (RealPacket* const real = enters ? in_front(packet) : nullptr)
+    my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited));
   if (!enters) {
-    const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
     overflow(std::move(packet), reached, node, why_refused(busy_until, reached));
   } else if (const std::optional<RunTime> down = time_of_down(node, reached, from_ticks(*enters))) {
     const RunTime lost_at = packet.is_real() ? *down : reached;
@@ -232,16 +249,18 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
                           std::optional<Nanos> waited) {
   const uint32_t bytes = my_.fates.bytes_of(packet);
+  const TickTime busy_until = my_.buckets.link_busy_until(link);
   const Buckets::Outcome booking =
       watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet), waited.value_or(Nanos{0}))
              : my_.buckets.pass_link(link, enters, bytes);
   TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
-  if (booking.fate == Fate::kQueueFull)
-    return turn_away(std::move(hop), why_refused(my_.buckets.link_busy_until(link), enters));
+  if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(busy_until, enters));
+  if (RealPacket* const real = in_front(hop.packet))
+    my_.desk->after_link(*real, link, enters, wait_behind(busy_until, enters, waited));
   if (meter_ && !booking.stays) meter_->links()[link].pass(bytes);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // One that stays is released here twice for one hop, or for none if it was born here.
-  if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
+  if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(hop.packet, reached);
   hold_or_cross(std::move(hop));
 }
 
@@ -289,6 +308,7 @@ void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;
     real.drop_rule = rule;
+    if (my_.desk != nullptr) my_.desk->note_drop(real, packet.course.node(), bucket_to);
   }
   drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }
@@ -306,7 +326,7 @@ void Forwarder::cross(TimedHop hop) {
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
   if (hop.booking.stays) {
-    my_.buckets.count_return(packet.course.node(), my_.fates.bytes_of(packet));
+    count_return(packet);
     if (hop.booking.missed_turn == kNever) return send_on(arrival);
     const RunTime again = time_to_pass_on(my_.setup.network, *my_.cursor.at(arrival).slot,
                                           packet.course.node(), to, hop.booking.missed_turn);
@@ -320,7 +340,7 @@ void Forwarder::cross(TimedHop hop) {
   if (!packet.is_real()) return end_at_gateway(std::move(packet), arrival);
 
   // No bucket stands between a gateway and its server, so the edge can have the packet a whole link early.
-  my_.buckets.count_landing(to, my_.fates.bytes_of(packet));
+  counts_for(packet, to).count_one(my_.fates.bytes_of(packet));
   my_.real_exits.hand_to_edge(std::move(packet), arrival, arrival);
 }
 

@@ -6,10 +6,12 @@
 #include "dataplane/engine/cell_keeper.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/downlinks.hh"
+#include "dataplane/engine/front_desk.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/load_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
+#include "dataplane/engine/tap.hh"
 #include "dataplane/engine/unsure_hops.hh"
 #include "dataplane/packet/fork_chooser.hh"
 
@@ -36,6 +38,8 @@ class Forwarder final : CarefulHops, RouterQueueExits {
     Dispatcher& dispatcher;
     LatenessMeter& lateness;
     CellKeeper* cells;  // Null if there are none.
+    Tap* tap;           // Null but in the background of a run with a lead,
+    FrontDesk* desk;    // and in its front.
   };
 
   // Whose window it is: see dataplane/scheduler/uplink_trail.hh.
@@ -80,6 +84,9 @@ class Forwarder final : CarefulHops, RouterQueueExits {
                        Nanos waited) override;
   void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
+  void count_return(const Packet& packet) override {
+    counts_for(packet, packet.course.node()).count_return(my_.fates.bytes_of(packet));
+  }
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
@@ -97,6 +104,14 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Detail why_no_route(const Packet& packet) const;
   const Entry* entry_of(const Packet& packet) const {
     return packet.is_real() ? &my_.pools.real[packet.buffer()].entry : nullptr;
+  }
+  // Null unless it is a real packet in the front.
+  RealPacket* in_front(const Packet& packet) const {
+    return my_.desk != nullptr && packet.is_real() ? &my_.pools.real[packet.buffer()] : nullptr;
+  }
+  // Those of the routers at which the result counts the packet.
+  RouterCounts& counts_for(const Packet& packet, NodeId router) const {
+    return in_front(packet) != nullptr ? my_.desk->real_counts(router) : my_.buckets.counts_of(router);
   }
 
   Parts my_;

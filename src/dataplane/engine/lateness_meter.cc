@@ -5,16 +5,23 @@
 namespace skein {
 
 void LatenessMeter::stop(DueList& due, RunTime window_start, std::optional<RunTime> now) {
-  const std::span<const Packet> packets = due.packets();
+  std::span<const Packet> packets = due.packets();
+  if (only_real_) {
+    others_ = 0;
+    for (const Packet& packet : std::exchange(packets, {})) {
+      if (packet.is_real() && packet.course.hops() != 0) *note(1) = packet.course.offset_ns();
+    }
+  }
   if (packets.empty() && others_ == 0) return;
-  counts_.total += packets.size() - due.newborn() - left_out_.size() + others_;
-  if (now) judge(due, window_start, *now);
+  const size_t releases = packets.size() - (only_real_ ? 0 : due.newborn()) - left_out_.size() + others_;
+  counts_.total += releases;
+  if (now) judge(packets, releases, window_start, *now);
   others_ = 0;
   left_out_.clear();
 }
 
-void LatenessMeter::judge(DueList& due, RunTime window_start, RunTime now) {
-  const std::span<const Packet> packets = due.packets();
+void LatenessMeter::judge(std::span<const Packet> packets, size_t releases, RunTime window_start,
+                          RunTime now) {
   ensure(now >= window_start + kWindow, "no packet is released before its time");
   const RunTime late_before = now - kLateAfter;
   const std::span others_ns{others_ns_.data(), others_};
@@ -23,7 +30,7 @@ void LatenessMeter::judge(DueList& due, RunTime window_start, RunTime now) {
   if (window_start >= late_before) return;
   // A host that is behind has no time to look at each.
   if (window_start + kWindow <= late_before) {
-    counts_.late += packets.size() - due.newborn() - left_out_.size() + others_;
+    counts_.late += releases;
     return;
   }
   const auto is_late = [&](uint32_t offset_ns) { return window_start + Nanos{offset_ns} < late_before; };

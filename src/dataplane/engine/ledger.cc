@@ -43,8 +43,8 @@ Totals Ledger::totals() const {
   return sum;
 }
 
-std::vector<Checkpoint> Ledger::take_checkpoints() {
-  size_t complete = SIZE_MAX;
+std::vector<Checkpoint> Ledger::take_checkpoints(size_t most) {
+  size_t complete = most;
   for (const Page& page : pages_) {
     const std::lock_guard lock{page.mutex};
     complete = std::min(complete, page.checkpoints.size());

@@ -33,7 +33,7 @@ class Ledger {
   uint64_t births_waits() const { return births_waits_.load(std::memory_order_relaxed); }
 
   Totals totals() const;
-  std::vector<Checkpoint> take_checkpoints();
+  std::vector<Checkpoint> take_checkpoints(size_t most = SIZE_MAX);
 
  private:
   struct Page {

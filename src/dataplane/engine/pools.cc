@@ -23,12 +23,13 @@ double PoolSizes::usual_life_s(const Scenario& scenario) {
 // used, so the bounds are generous: every packet of the run living for 30 s, up to 4 GiB of buffers.
 PoolSizes PoolSizes::of(const EngineSetup& setup) {
   constexpr double kLongestLifeS = 30, kMostBuffers = Packet::kMaxBuffers;
+  constexpr double kFrontsShare = 0.05;
   constexpr uint32_t kRealPackets = 1 << 19;  // 800 MB: 6 s of 1 Gbit/s.
   const double packets_per_s = setup.demand.packets_per_s();
   const double cached = 2.0 * BufferCache::kBatch * setup.threads.slabs();
   const double bursts = setup.demand.empty() ? 0 : 1 << 24;
   const double most = std::min(cached + bursts + packets_per_s * kLongestLifeS, kMostBuffers);
-  const double share = setup.placement.shares[index_of(setup.host)];
+  const double share = setup.is_front ? kFrontsShare : setup.placement.shares[index_of(setup.host)];
   const double life_s = usual_life_s(setup.network.scenario());
   return {static_cast<uint32_t>(std::min(cached + packets_per_s * share * life_s, most)),
           static_cast<uint32_t>(most), kRealPackets};

@@ -17,6 +17,10 @@ class Counter {
 
 // What one worker has seen of one router.
 struct RouterCounts {
+  // For a packet that its bucket does not count, such as one that leaves the sky at this gateway.
+  void count_one(uint32_t size) { packets.add(1), bytes.add(size); }
+  void count_return(uint32_t size) { returned_packets.add(1), returned_bytes.add(size); }
+
   Counter packets, bytes, queue_full, no_link;
   Counter returned_packets, returned_bytes;  // Among the first two, those that then came to it again.
 };

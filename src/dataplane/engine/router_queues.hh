@@ -17,6 +17,8 @@ class RouterQueueExits {
   virtual void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) = 0;
   // With no `detail`, its terminal has moved.
   virtual void lose(Packet packet, RunTime now, std::optional<Detail> detail) = 0;
+  // For one that has passed its router, and must do so again to find another link.
+  virtual void count_return(const Packet& packet) = 0;
 
  protected:
   ~RouterQueueExits() = default;

@@ -38,10 +38,12 @@ Worker::Worker(const Shared& shared, unsigned number)
       intake_(setup_, shared.births, shared.exchange, shared.real_exits, number, arrivals_, fates_,
               dispatcher_, post_, cells_.get()),
       due_(shared.pools),
-      lateness_(fates_.totals.releases),
+      lateness_(fates_.totals.releases, setup_.is_front),
+      tap_(shared.lead != nullptr && !setup_.is_front ? make_tap(shared) : nullptr),
+      desk_(setup_.is_front ? make_desk(shared) : nullptr),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
                   cursor_, buckets_, shared.queues, arrivals_.satellites, deliveries_, fates_, dispatcher_,
-                  lateness_, cells_.get()}),
+                  lateness_, cells_.get(), tap_.get(), desk_.get()}),
       long_waits_({setup_, shared.births, shared.downlinks,
                    shared.users != nullptr ? &shared.users->uplinks : nullptr, cursor_, fates_, dispatcher_,
                    deliveries_}) {}
@@ -52,11 +54,26 @@ std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
       [this](Packet packet) { cells_->take_birth(std::move(packet)); }});
 }
 
+std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
+  const SplitKeys keys{shared.pools.buffers, shared.pools.real, setup_.demand.connections(),
+                       setup_.network.satellites()};
+  return std::make_unique<Tap>(*shared.lead, buckets_, fates_, keys);
+}
+
+std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {
+  return std::make_unique<FrontDesk>(
+      FrontDesk::Parts{setup_.network, *shared.lead, buckets_, arrivals_, fates_, shared.real_counts});
+}
+
 void Worker::run_window() {
   const RunTime start = arrivals_.now();
   if (start == epoch_end_) adopt_epoch(start);
   dispatcher_.look_ahead(*epoch_->slot);
-  if (intake_.is_birth_due()) intake_.take_births(cursor_);
+  if (desk_) {
+    desk_->open_window();
+  } else if (intake_.is_birth_due()) {
+    intake_.take_births(cursor_);
+  }
   const RunTime at_gateways = watermarks_.at_gateways();
   receive();
   if (!run_uplinks(std::min(at_gateways, start))) return;
@@ -69,18 +86,22 @@ void Worker::run_window() {
   }
   forwarder_.forward(due_.packets(), start,
                      gateways_trail ? Forwarder::Routers::kSatellites : Forwarder::Routers::kAll);
-  long_waits_.run(*epoch_, start);
+  if (!desk_) long_waits_.run(*epoch_, start);
   if (cells_) run_cells(start + kWindow);
   deliveries_.run(lateness_);
-  if (!intake_.is_birth_due()) intake_.take_births(cursor_);  // Into the buffers that were just freed.
+  // Into the buffers that were just freed.
+  if (!desk_ && !intake_.is_birth_due()) intake_.take_births(cursor_);
   dispatcher_.dispatch(*epoch_->slot);
 
   if (!read_clock()) return;
   lateness_.stop(due_, start, now_);
 
   if (!host_has_satellites_) note_holdings();
+  if (tap_) tap_->close_window(start + kWindow);
+  if (desk_) desk_->close_window(start + kWindow);
   flush();
   report(start + kWindow);
+  if (tap_) tap_->publish();  // Last, so that the front has no second whose totals the background lacks.
 }
 
 // Runs the gateways' windows that were put off, and end by `until`: see uplink_trail.hh. False once the host
@@ -115,7 +136,9 @@ bool Worker::read_clock() {
 
 bool Worker::is_ready() {
   const RunTime start = arrivals_.now();
-  if (!read_clock() || (start == epoch_end_ && !has_moved_in(start))) return false;
+  if (!read_clock()) return false;
+  if (desk_) return true;
+  if (start == epoch_end_ && !has_moved_in(start)) return false;
   if (users_ && !births_.gaps().settle(start + kWindow)) return false;
   if (!intake_.is_birth_due() || births_.is_ready(number_)) return true;
   cursor_.at(start);  // Births cannot be drawn without their epoch, and a wait for one must be counted.
@@ -133,7 +156,7 @@ void Worker::finish() {
   forwarder_.finish();
   if (cells_) cells_->finish();
   if (users_) users_->finish();
-  fates_.awaits_births = long_waits_.has_births();
+  fates_.awaits_births = !desk_ && long_waits_.has_births();
   if (!setup_.fence.is_closed()) ledger_.publish(number_, fates_.count_in_flight());
 }
 
@@ -152,7 +175,7 @@ void Worker::adopt_epoch(RunTime start) {
   cursor_.move_to(start);
   epoch_end_ = epoch_->end;
   cursor_.stand_at(*epoch_);
-  if (start == epoch_->slot->start && start >= births_.stop_time()) uplink_mover_.finish();
+  if (start == epoch_->slot->start && start >= births_.stop_time() && !desk_) uplink_mover_.finish();
   if (start == epoch_->slot->start && setup_.placement.hosts > 1) {
     const std::vector<HostId>& host_of = epoch_->slot->host_of;
     if (std::exchange(host_has_satellites_, std::ranges::find(host_of, setup_.host) != host_of.end())) {
@@ -162,6 +185,9 @@ void Worker::adopt_epoch(RunTime start) {
   }
   buckets_.adopt(*epoch_);
   forwarder_.adopt(*epoch_);
+  if (desk_) desk_->adopt(*epoch_);
+  // The front records the epochs, as real packets meet them.
+  if (tap_) return tap_->adopt(*epoch_);
 
   // Threads that draw births may have waited for it in this worker's place.
   const uint64_t waits = cursor_.waits() + ledger_.births_waits();
@@ -225,7 +251,7 @@ void Worker::report(RunTime now) {
   if (now.time_since_epoch() % std::chrono::milliseconds{1} != Nanos{0}) return;
   // Once traffic has stopped, is_drained() relies on the totals being as new as the progress.
   const bool must_publish = now >= births_.stop_time();
-  fates_.awaits_births = must_publish && long_waits_.has_births();
+  fates_.awaits_births = must_publish && !desk_ && long_waits_.has_births();
   must_publish ? ledger_.publish(number_, fates_.count_in_flight())
                : ledger_.offer(number_, fates_.count_in_flight());
   if (now.time_since_epoch() % std::chrono::seconds{1} == Nanos{0}) {

@@ -35,7 +35,9 @@ class Worker final : public Task {
     PlaneMover& mover;
     UplinkMover& uplink_mover;
     Lull& lull;
-    UserStore* users = nullptr;  // Null if there are no connections.
+    UserStore* users = nullptr;           // Null if there are no connections.
+    Lead* lead = nullptr;                 // Null if the run has none.
+    RouterCounts* real_counts = nullptr;  // Only for the front.
   };
 
   Worker(const Shared& shared, unsigned number);
@@ -48,6 +50,8 @@ class Worker final : public Task {
   bool is_called(RunTime /*now*/) const noexcept override { return false; }
   RunTime turn(RunTime horizon) override;
   std::unique_ptr<UserKeeper> make_user_keeper(const Shared& shared);
+  std::unique_ptr<Tap> make_tap(const Shared& shared);
+  std::unique_ptr<FrontDesk> make_desk(const Shared& shared);
   bool read_clock();
   bool is_ready();
   bool has_moved_in(RunTime start);
@@ -90,6 +94,8 @@ class Worker final : public Task {
   Intake intake_;
   DueList due_;
   LatenessMeter lateness_;
+  std::unique_ptr<Tap> tap_;         // With a lead it has one of
+  std::unique_ptr<FrontDesk> desk_;  // these two.
   Forwarder forwarder_;
   LongWaits long_waits_;
 

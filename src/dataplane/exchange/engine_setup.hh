@@ -28,6 +28,8 @@ struct EngineSetup {
   Recorder& recorder;
   Fence& fence;  // Once it is closed the workers stop for good, and the totals are those from before.
   std::optional<uint64_t> held_from{};  // As in TimelineOptions.
+  // For the second engine of a run with a lead, whose one worker runs every router, whatever the slots say.
+  bool is_front = false;
 };
 
 }  // namespace skein

@@ -101,6 +101,23 @@ void keep_builders_cores(ThreadPlan& plan, const Network& network) {
 
 }  // namespace
 
+ThreadPlan ThreadPlan::of_background() const {
+  ThreadPlan plan = *this;
+  plan.io_threads = 0;
+  plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
+  plan.keeps_time = false;
+  return plan;
+}
+
+ThreadPlan ThreadPlan::of_front() const {
+  ThreadPlan plan = *this;
+  plan.workers = 1;
+  plan.io_threads = std::max(io_threads, 1U) - 1;
+  plan.own_cores.erase(plan.own_cores.begin(),
+                       plan.own_cores.begin() + std::ssize(of_background().own_cores));
+  return plan;
+}
+
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,
                         const ThreadRequest& request) {
   if (request.workers > kMaxWorkers) {
@@ -125,7 +142,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const unsigned most_threads = std::max(cores > reserved ? cores - reserved : 0, at_least);
   const bool keeps_task_core = has_edge && !request.has_network && !network.scenario().apps.empty() &&
                                most_threads >= kThreadsWorthATaskCore;
-  plan.most_workers = std::min(most_threads - (keeps_task_core ? 1 : 0), kMaxWorkers);
+  const unsigned front_threads = network.scenario().background.has_lead() ? 1 : 0;
+  plan.most_workers = std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
     return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
@@ -157,7 +175,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.edge_shares = edge_shares_for(edge_threads, set_aside, network.endpoints() / placement.hosts, cores);
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
-  plan.io_threads = has_tasks ? std::min(spare, for_tasks) : 0;
+  plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
   plan.support_cores = plan.builders + plan.io_threads;
 
   // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.

@@ -17,6 +17,10 @@ struct ThreadPlan {
   unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each, kMaxWorkers); }
   // The host's other threads may run where these do.
   bool shares_cores() const { return own_cores.empty() || !may_move_to.empty(); }
+  // With a lead, the background has the workers, and the front has the further threads.
+  ThreadPlan of_background() const;
+  ThreadPlan of_front() const;
+
   unsigned slabs_each = 2;
 
   unsigned workers = 1;

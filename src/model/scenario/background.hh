@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/time.hh"
+
 namespace skein {
 
 // [background]: the settings that give up exactness of the synthetic load for speed. Each is off by default,
@@ -11,7 +13,14 @@ struct Background {
   // rates. It is 1 because those packets come in lumps. Lower it if a run does not fit: journal/a-sample.md.
   double sample = 1;
 
-  bool is_exact() const { return *this == Background{}; }
+  // How far the synthetic packets run ahead of the real ones, which then wait for no worker. It is 0 because
+  // real packets no longer alter the background far from where they meet. Set it if stalls or bursts of load
+  // make a run late: journal/a-lead.md.
+  Nanos lead{0};
+  double hot = 0.8;  // With a lead: the load from which real packets meet a bucket's background exactly.
+
+  bool has_lead() const { return lead > Nanos{0}; }
+  bool is_exact() const { return sample == 1 && !has_lead(); }
   bool operator==(const Background&) const = default;
 };
 

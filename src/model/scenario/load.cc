@@ -10,6 +10,7 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/migration.hh"
 #include "model/scenario/read_background.hh"
+#include "model/scenario/read_lead.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/undone_settings.hh"
@@ -114,6 +115,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
         size_least_queues, read_background, read_events, read_route_tables, read_changes, read_routing})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
+  check_lead(reading);
   read_study(reading);
   require_heirs_of_defaults(reading, table);
   require_uses_of_variables(reading);

@@ -1,14 +1,16 @@
 #include "model/scenario/read_background.hh"
 
+#include "model/scenario/read_lead.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
 
 void read_background(Reading& reading) {
   if (!reading.top.has("background")) return;
-  Section& section = reading.top.table("background", {"sample"});
+  Section& section = reading.top.table("background", {"sample", "lead", "hot"});
   Background& background = reading.scenario.background;
   background.sample = section.number("sample", Background::kLeastSample, 1, 1);
+  read_lead(section, background);
 }
 
 }  // namespace skein

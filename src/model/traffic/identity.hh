@@ -9,13 +9,16 @@ namespace skein {
 // All that a synthetic packet's buffer holds: it has no payload. Written when it enters a host, and read when
 // it leaves.
 struct Identity {
-  static constexpr uint32_t kMarked = 1, kHeadersOnly = 2;
+  static constexpr uint32_t kMarked = 1, kHeadersOnly = 2, kCopied = 4;
 
   // Whether a queue has marked it with ECN's CE.
   bool is_marked() const { return (word & kMarked) != 0; }
   void mark() { word |= kMarked; }
   // Such a one is as small as an acknowledgement, whatever its flow.
   bool is_headers_only() const { return (word & kHeadersOnly) != 0; }
+  // With a lead, which no connection has: whether the front has been given a copy of it.
+  bool is_copied() const { return (word & kCopied) != 0; }
+  void note_copy() { word |= kCopied; }
 
   RunTime born{};
   uint32_t flow = 0;

@@ -168,6 +168,7 @@ void add_counts(Json& json, const Summary& summary) {
 Json background_json(const Background& background) {
   Json json = Json::object();
   if (background.sample < 1) json["sample"] = background.sample;
+  if (background.has_lead()) json["lead_ns"] = background.lead.count();
   return json;
 }
 

@@ -1,0 +1,1 @@
+skein_library(front skein_exchange)

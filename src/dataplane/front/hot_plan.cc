@@ -1,0 +1,76 @@
+#include "dataplane/front/hot_plan.hh"
+
+#include <algorithm>
+
+#include "dataplane/scheduler/uplink_trail.hh"
+
+namespace skein {
+namespace {
+
+// How long before the background needs an epoch's choice it may be made.
+constexpr Nanos kTimeToChoose = std::chrono::milliseconds{50};
+
+}  // namespace
+
+HotPlan::HotPlan(const Network& network, const Demand& demand, Timeline& timeline, const Feed& feed)
+    : network_(network),
+      feed_(feed),
+      ring_(network.epoch_at(RunTime{network.scenario().background.lead + kTimeToChoose}) + 3),
+      cursor_(timeline),
+      chooser_(network, demand) {}
+
+RunTime HotPlan::learnt_by(RunTime start) const {
+  return start - network_.scenario().background.lead - kTimeToChoose - kLongestTrail;
+}
+
+const HotSet& HotPlan::of(const Epoch& epoch) {
+  if (epoch.start >= chosen_until_.load(std::memory_order_acquire)) {
+    const std::lock_guard lock{choosing_};
+    if (epoch.start >= chosen_until_.load()) choose(epoch);
+  }
+  return *ring_[index_of(epoch.id) % ring_.size()];
+}
+
+// It settles no epoch.
+bool HotPlan::work_ahead() {
+  const RunTime start = chosen_until_.load(std::memory_order_relaxed);
+  if (feed_.read_until() - kLongestTrail < learnt_by(start) || start >= cursor_.settled_until()) return false;
+  const std::unique_lock lock{choosing_, std::try_to_lock};
+  const Epoch* const epoch = lock && start == chosen_until_.load() ? cursor_.try_at(start) : nullptr;
+  if (epoch != nullptr) choose(*epoch);
+  return epoch != nullptr;
+}
+
+bool HotPlan::try_to_learn(const Sightings& sightings) {
+  const std::unique_lock lock{learning_, std::try_to_lock};
+  if (lock) sightings_.insert(sightings_.end(), sightings.begin(), sightings.end());
+  return lock.owns_lock();
+}
+
+void HotPlan::choose(const Epoch& epoch) {
+  {
+    const std::lock_guard lock{learning_};
+    std::ranges::sort(sightings_);
+    const auto later =
+        std::ranges::lower_bound(sightings_, learnt_by(epoch.start), {}, &Sightings::value_type::first);
+    for (const auto& [time, pair] : std::span{sightings_.begin(), later})
+      learnt_.insert(learnt_.end(), {pair, {pair.to, pair.from}});
+    sightings_.erase(sightings_.begin(), later);
+  }
+  const size_t number = index_of(epoch.id);
+  std::shared_ptr<const HotSet> set = ring_[(number + ring_.size() - 1) % ring_.size()];
+  if (std::shared_ptr<const HotBuckets> buckets = chooser_.choose(epoch, learnt_);
+      !set || set->buckets != buckets || epoch.start == epoch.slot->start) {
+    std::vector<uint8_t> routers = buckets->satellites;
+    routers.resize(network_.routers());
+    for (size_t link = 0; link < buckets->links.size(); ++link) {
+      if (buckets->links[link] != 0) routers[index_of(epoch.slot->links[link].from)] = 1;
+    }
+    set = std::make_shared<HotSet>(HotSet{std::move(buckets), std::move(routers)});
+  }
+  ring_[number % ring_.size()] = std::move(set);
+  cursor_.move_to(epoch.start);
+  chosen_until_.store(epoch.end, std::memory_order_release);
+}
+
+}  // namespace skein

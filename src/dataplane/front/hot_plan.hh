@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "dataplane/front/feed.hh"
+#include "model/placement/hot_buckets.hh"
+#include "model/timeline/timeline.hh"
+
+namespace skein {
+
+// One epoch's hot buckets.
+struct HotSet {
+  std::shared_ptr<const HotBuckets> buckets;
+  std::vector<uint8_t> routers;  // 1 for each whose own bucket, or one of whose links, is hot.
+};
+
+// Chooses each epoch's hot buckets once, for the background and then the front. A pair that the front learns
+// of counts from a fixed time after its first packet, so no choice depends on how fast either has run.
+class HotPlan {
+ public:
+  // When each pair's first packet reached a router.
+  using Sightings = std::vector<std::pair<RunTime, TalkingPair>>;
+
+  HotPlan(const Network& network, const Demand& demand, Timeline& timeline, const Feed& feed);
+
+  // Any thread, for an epoch that the feed lets it run. It holds until the front has left that epoch.
+  const HotSet& of(const Epoch& epoch);
+  // Any thread. Chooses for the next epoch before it is needed. False if it cannot yet.
+  bool work_ahead();
+  // For the front, which never waits for a worker. If false, it must try again before it tells the feed that
+  // it has passed their times.
+  bool try_to_learn(const Sightings& sightings);
+
+ private:
+  // Pairs count in the epoch that starts then if they were seen before this.
+  RunTime learnt_by(RunTime start) const;
+  void choose(const Epoch& epoch);
+
+  const Network& network_;
+  const Feed& feed_;
+  std::vector<std::shared_ptr<const HotSet>> ring_;  // By epoch.
+  std::atomic<RunTime> chosen_until_{};
+
+  std::mutex choosing_;  // Guards these three.
+  EpochCursor cursor_;
+  HotChooser chooser_;
+  std::vector<TalkingPair> learnt_;
+
+  std::mutex learning_;
+  Sightings sightings_;  // That do not count yet.
+};
+
+}  // namespace skein
