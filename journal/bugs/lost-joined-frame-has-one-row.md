@@ -6,7 +6,7 @@
 
 **Cause.** A packet socket counts only the frames that it drops, and frees them unread.
 
-**Fix.** None for a user who lacks `CAP_NET_ADMIN`, or the modules `sch_ingress` and `cls_u32`.
+**Fix.** None, as a limit of the design, for a user who lacks `CAP_NET_ADMIN`, or the modules `sch_ingress` and `cls_u32`.
 
 For others, the interface gets an ingress queue that passes everything, since that counts segments. Whenever the socket is empty, what the queue has counted and skein has not passed on is lost.
 On Linux 7.3 the queue counted 300 for 100 frames of three segments, from a veth and from a tap. We expect older kernels to leave out the frames that a virtual machine has joined, but did not try one. The socket's own count then stands.
@@ -23,6 +23,9 @@ With a classifier but no rule in it, the queue counted nothing.
 
 So without that right, nothing that outlasts a long enough pause tells these apart, and we know of no exact fix.
 
-**Checked** by a model that had not written this, by reading. The argument holds. Refusing `--interface` without that right would also end every run that loses nothing, and one that loses a frame is `degraded` whatever the count. It is stated as a limit, and its open test is gone.
+**The argument, checked** by a model that had not written it. It holds. On Linux 7.3, 100 frames of 2 segments and 100 of 10 each added 100 frames and 6,200 B to a veth's counts, and nothing to `ethtool -S`.
+`/proc/net/netstat` does count a joined frame's segments, and needs no right. But IP first discards what is for another hardware address, as the LAN's frames are, so none of its counts moved.
+Beside egress filters, an action on skein's own filter should give a count for one direction. That needs the module `act_gact`, which this kernel lacks, so it was not tried, and it would leave the other cases as they are.
+Refusing them all was weighed. It would turn away runs that lose nothing, and a run that does lose a frame is `degraded` whatever its number of rows.
 
 **Test.** For what is fixed, `test_each_segment_that_the_cable_has_no_room_for_has_a_row` in `tests/system/test_attach.py`.
