@@ -1,5 +1,6 @@
 #include "record/waits.hh"
 
+#include <algorithm>
 #include <numeric>
 
 namespace skein {
@@ -8,6 +9,7 @@ Nanos Waits::for_peers() const { return std::reduce(for_peer.begin(), for_peer.e
 
 Waits& Waits::operator+=(const Waits& later) {
   time = later.time;
+  lead_left = std::min(lead_left, later.lead_left);
   if (later.span <= Nanos{0}) return *this;
   const double weight = to_seconds(later.span) / to_seconds(span + later.span);
   for (auto load : {&Waits::busiest_load, &Waits::mean_load})

@@ -29,8 +29,12 @@ struct Waits {
   Nanos crowded{0};    // How long applications kept its threads from their cores, summed. Likewise.
   Nanos self_made{0};  // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
   Nanos stolen_from_threads{0};  // Of `stolen`, the most that the scheduler's threads can have lost.
+  // The least by which the background was ahead of the clock, if it has a lead. Negative once that is used
+  // up.
+  Nanos lead_left = Nanos::max();
 
   int64_t second() const { return to_ns(time - Nanos{1}) / std::nano::den; }
+  bool has_lead() const { return lead_left != Nanos::max(); }
   bool is_full() const { return busiest_load >= kFullLoad; }
   Nanos for_itself() const { return for_workers + for_edge + for_link_state; }
   Nanos for_peers() const;

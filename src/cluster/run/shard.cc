@@ -75,8 +75,6 @@ std::vector<HostPower> powers_of(const ShardLayout& layout, const RunPlan& plan,
 Scenario fit_for(const RunPlan& plan, Scenario scenario) {
   if (scenario.background.has_lead() && plan.hosts.size() > 1)
     throw InputError("background.lead works on one host only; run without it, or on one host");
-  if (scenario.background.has_lead() && !plan.offline)
-    throw InputError("background.lead works only with --offline");
   return scenario;
 }
 

@@ -107,7 +107,7 @@ struct Engine::Parts {
 
   // Only the stage that has the clock.
   void meter_waits(const auto& stage) {
-    wait_meter.emplace(stage.setup, stage.watermarks, timeline);
+    wait_meter.emplace(stage.setup, stage.watermarks, timeline, lead ? &lead->feed : nullptr);
     for (const auto& thread : stage.scheduler) wait_meter->watch(thread.scheduler);
   }
 

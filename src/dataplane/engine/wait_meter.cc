@@ -6,8 +6,9 @@ namespace skein {
 
 using std::chrono::steady_clock;
 
-WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline)
-    : setup_(setup), watermarks_(watermarks), cursor_(timeline) {}
+WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline,
+                     const Feed* feed)
+    : setup_(setup), watermarks_(watermarks), feed_(feed), cursor_(timeline) {}
 
 void WaitMeter::watch(const SchedulerThread& thread) {
   threads_.push_back(&thread);
@@ -36,6 +37,8 @@ RunTime WaitMeter::turn(RunTime now) {
   cursor_.move_to(progress);
   const Nanos lag = setup_.is_offline() ? Nanos{0} : now - progress;
   present_.span += span;
+  if (feed_ != nullptr && !setup_.is_offline() && !setup_.clock->is_skipping())
+    present_.lead_left = std::min(present_.lead_left, feed_->written_until() - now);
   if (lag > kLateAfter) present_.behind += span;
   auto fault = EffortMeter::Fault::kNotOwn;
   if (setup_.is_offline() || lag > kLateAfter / 2) {

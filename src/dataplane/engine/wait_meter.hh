@@ -9,6 +9,7 @@
 #include "dataplane/engine/lag_spell.hh"
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/exchange/watermarks.hh"
+#include "dataplane/front/feed.hh"
 #include "dataplane/scheduler/scheduler.hh"
 #include "model/timeline/timeline.hh"
 #include "record/waits.hh"
@@ -18,7 +19,8 @@ namespace skein {
 // Finds whom a host waits for, by looking a few times a millisecond at what holds back its hindmost worker.
 class WaitMeter final : public Task {
  public:
-  WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline);
+  // `feed` is null but for a front.
+  WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline, const Feed* feed);
 
   // For each of the scheduler's threads, before any starts.
   void watch(const SchedulerThread& thread);
@@ -41,6 +43,7 @@ class WaitMeter final : public Task {
 
   const EngineSetup& setup_;
   const Watermarks& watermarks_;
+  const Feed* feed_;
   EpochCursor cursor_;
   std::vector<const SchedulerThread*> threads_;
   std::vector<Nanos> busy_before_, blocked_before_;

@@ -106,6 +106,7 @@ ThreadPlan ThreadPlan::of_background() const {
   plan.io_threads = 0;
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
   plan.keeps_time = false;
+  plan.name = "skein-ahead";
   return plan;
 }
 
@@ -197,9 +198,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 }
 
 void settle_thread(const ThreadPlan& plan, unsigned number) {
-  name_and_pin_thread(kForwardingThreadName,
-                      plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
-  name_and_pin_thread(kForwardingThreadName, plan.may_move_to);
+  name_and_pin_thread(plan.name, plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
+  name_and_pin_thread(plan.name, plan.may_move_to);
   if (plan.hurries) hurry_thread();
   if (plan.keeps_time && plan.nap > Nanos{0}) shorten_time_slice();
   ::prctl(PR_SET_TIMERSLACK, 1);

@@ -23,6 +23,7 @@ struct ThreadPlan {
 
   unsigned slabs_each = 2;
 
+  const char* name = kForwardingThreadName;
   unsigned workers = 1;
   unsigned io_threads = 0;  // Further threads, which start with no slab.
   unsigned edge_shares = 1;

@@ -16,7 +16,8 @@ void write_waits(const RunHeader& header, std::span<const Part> parts, const std
       "second,host,span_ns,behind_ns,workers_ns,edge_ns,link_state_ns,peers_ns,busiest_load,mean_load,stolen_"
       "ns";
   for (const std::string& peer : header.hosts) heading += ',' + csv_cell(fmt::format("peer_{}_ns", peer));
-  file.write(heading + '\n');
+  const bool has_lead = header.background.has_lead() && !header.offline;
+  file.write(heading + (has_lead ? ",lead_left_ns\n" : "\n"));
 
   const Cells cells(header);
   const auto format = [&](const std::vector<Written<Waits>>& records) {
@@ -30,6 +31,8 @@ void write_waits(const RunHeader& header, std::span<const Part> parts, const std
       rows.pop_back();
       for (size_t peer = 0; peer < std::min<size_t>(header.hosts.size(), kMaxHosts); ++peer)
         append_cell(rows += ',', waits.for_peer[peer]);
+      if (has_lead) rows += ',';
+      if (waits.has_lead()) append_cell(rows, waits.lead_left);
       rows += '\n';
     }
     return rows;

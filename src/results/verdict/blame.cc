@@ -83,6 +83,13 @@ class Inquiry {
   Blame conclude() const {
     const HostFacts& slowest =
         host_with_most([](const HostFacts& host) { return host.late_waits.for_itself(); });
+    if (const Nanos left = slowest.late_waits.lead_left; left < Nanos{0}) {
+      return {Cause::kLoad, name(slowest),
+              fmt::format(
+                  "The background used up its lead, and fell {:.0f} ms behind. If lead_left_ns in waits.csv "
+                  "falls steadily, add cores; otherwise lengthen background.lead.",
+                  -1e3 * to_seconds(left))};
+    }
     const Nanos own = slowest.late_waits.for_itself();
     if (own > Nanos{0} && own >= longest_ - own_) return blame(slowest, chief_cause(slowest), own);
     if (longest_ > Nanos{0} || !is_in_order(totals_)) return blame_network();

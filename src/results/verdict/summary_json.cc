@@ -89,16 +89,18 @@ Json waits_json(const Waits& waits, std::span<const HostSummary> hosts) {
   for (size_t peer = 0; peer < std::min<size_t>(hosts.size(), kMaxHosts); ++peer)
     if (waits.for_peer[peer] > Nanos{0}) peers[hosts[peer].name] = waits.for_peer[peer].count();
   const auto rounded = [](double load) { return std::round(1000 * load) / 1000; };
-  return {{"span_ns", waits.span.count()},
-          {"behind_ns", waits.behind.count()},
-          {"workers_ns", waits.for_workers.count()},
-          {"edge_ns", waits.for_edge.count()},
-          {"link_state_ns", waits.for_link_state.count()},
-          {"peers_ns", waits.for_peers().count()},
-          {"peer_ns", peers},
-          {"busiest_load", rounded(waits.busiest_load)},
-          {"mean_load", rounded(waits.mean_load)},
-          {"stolen_ns", waits.stolen.count()}};
+  Json json{{"span_ns", waits.span.count()},
+            {"behind_ns", waits.behind.count()},
+            {"workers_ns", waits.for_workers.count()},
+            {"edge_ns", waits.for_edge.count()},
+            {"link_state_ns", waits.for_link_state.count()},
+            {"peers_ns", waits.for_peers().count()},
+            {"peer_ns", peers},
+            {"busiest_load", rounded(waits.busiest_load)},
+            {"mean_load", rounded(waits.mean_load)},
+            {"stolen_ns", waits.stolen.count()}};
+  if (waits.has_lead()) json["least_lead_left_ns"] = waits.lead_left.count();
+  return json;
 }
 
 Json stalls_json(std::span<const HostSummary> hosts) {
