@@ -49,7 +49,7 @@ endpoints = [{ name = "user", count = 3, city = "Paris", handover = { phase = ["
 TEST(CountedEndpoints, MistakesAreRefusedWithTheirCause) {
   for (const auto& mistake : std::vector<std::pair<std::string, std::string>>{
            {"variables.flows=0", "write a whole number from 1 to 4000"},
-           {"variables.flows=4000", "count: this makes 4001 endpoints"},
+           {"endpoints.server.count=4000", "count: this makes 4004 endpoints"},
            {"variables.flows=8", R"(the name "user-7" is taken)"},
            {"endpoints.0.name=User", R"(the name "user" is taken)"},
            {"endpoints.user.name=" + std::string(62, 'a'), "with its number after it"},
