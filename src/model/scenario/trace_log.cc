@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/errors.hh"
 #include "model/scenario/file_start.hh"
 #include "model/scenario/migration_holes.hh"
@@ -93,7 +95,7 @@ bool LogRows::is_log(const BothWays& trace) const {
 void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothWays& trace) {
   trace.is_log = rows.is_log(trace);
   const bool is_plain = !trace.is_log && keys.times == PingTimes::kUnstated;
-  const Nanos quiet = rows.pings.empty() ? Nanos{0} : rows.last.time - rows.pings.back().time;
+  Nanos quiet = rows.pings.empty() ? Nanos{0} : rows.last.time - rows.pings.back().time;
   SentPings sent = as_sent(file, std::move(rows.pings), is_plain ? PingTimes::kSending : keys.times);
   const bool has_pings = !sent.answered.empty();
   if (!has_pings && keys.times != PingTimes::kUnstated)
@@ -102,8 +104,12 @@ void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothW
   if (has_pings && sent.answered.front().number && keys.step)
     throw InputError(fmt::format("{}: its sequence numbers tell its holes; remove trace_step", file.name));
   std::vector<Hole> holes;
+  std::set<Nanos> ends;
+  Nanos latest = has_pings ? Nanos{0} : rows.last.time;  // A ping's row may be stamped after its time.
   const auto note_end = [&](Nanos last, Nanos step) {
-    trace.period = std::max(trace.period, last + step);
+    latest = std::max(latest, last);
+    if (step == Nanos{0}) return;
+    ends.insert(last + step);
     if (!trace.end || last + overdue_after(step) < trace.end->overdue)
       trace.end = {last + step, last + overdue_after(step)};
   };
@@ -112,20 +118,23 @@ void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothW
     trace.up.delay_ns = delays_of(sent.answered, &Ping::up_ns);
     trace.down.delay_ns = delays_of(sent.answered, &Ping::down_ns);
     const std::vector<Sample> column = samples_of(sent.answered);
-    if (const Nanos step = step_of(file, column, keys); step > Nanos{0}) {
-      holes = holes_in(column, step);
-      note_end(add_outer_holes(sent, rows.first, quiet, step, holes), step);
-    }
+    const Nanos step = step_of(file, column, keys);
+    if (step > Nanos{0}) holes = holes_in(column, step);
+    // With no other column, the last row is a ping's, whether it came a little early or late.
+    if (rows.others.empty()) quiet += step / 2;
+    note_end(step > Nanos{0} ? add_outer_holes(sent, rows.first, quiet, step, holes) : column.back().time,
+             step);
   }
   for (const std::vector<Sample>& column : rows.others) {
     // Only the pings tell whether the link was down, if there are any.
     const Nanos step = has_pings ? median_step(column) : step_of(file, column, keys);
-    if (step == Nanos{0}) continue;
     note_end(column.back().time, step);
-    if (has_pings && keys.holes == LogKeys::Holes::kOutage) continue;
+    if (step == Nanos{0} || (has_pings && keys.holes == LogKeys::Holes::kOutage)) continue;
     std::ranges::copy(holes_in(column, step), std::back_inserter(holes));
   }
-  if (trace.end) trace.period = std::max(trace.period, rows.last.time + Nanos{1});
+  // A round lasts until the first value that is due after the log's last.
+  const auto next_due = ends.upper_bound(latest);
+  if (trace.end) trace.period = next_due == ends.end() ? latest + Nanos{1} : *next_due;
   join_holes(holes);
   trace.holes = std::make_shared<const std::vector<Hole>>(std::move(holes));
 }
@@ -142,6 +151,12 @@ void cover_run(Reading& reading, Section& section, const DrawnTime& offset, Both
         if (series->varies() && trace.end) series->repeat_after(trace.period);
     }
     if (to > trace.period) from = Nanos{0};
+    if (trace.is_log && trace.end && trace.end->overdue < std::min(to, trace.period) &&
+        !section.has("trace_holes")) {
+      throw InputError(fmt::format(
+          R"({}: a column ends at {:g} s, and others at {:g} s; set trace_holes = "hold" to keep its last value until then)",
+          trace.file_name, to_seconds(trace.end->time), to_seconds(trace.period)));
+    }
   }
   if (trace.holes && !section.has("trace_holes")) {
     if (!reading.scenario.waivers.follows(Rule::kLogsAsStated)) {

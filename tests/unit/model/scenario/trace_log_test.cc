@@ -188,6 +188,44 @@ TEST(TraceEnd, AColumnThatStartsLateKeepsItsLastValueIntoTheNextRound) {
   EXPECT_EQ(delays.at(RunTime{4s}).value, 20e6);
 }
 
+// A round trip a second for 20 s, and a rate in those rows for which `has_rate` holds.
+std::string pings_and_rates(bool (*has_rate)(int)) {
+  std::string text = "time_s,rtt_ms,rate_mbps\n";
+  for (int row = 0; row < 20; ++row)
+    text += fmt::format("{},{},{}\n", row, 40 + 2 * row, has_rate(row) ? fmt::to_string(row + 1) : "");
+  return text;
+}
+
+TEST(TraceEnd, ASparseColumnDoesNotLengthenARound) {
+  const std::string text = pings_and_rates([](int row) { return row % 18 == 0; });
+  const LinkTrace trace = endpoint_with(kTraced + "trace_end = 'repeat'", text).up_trace;
+  EXPECT_THAT(trace.delay_ns.at(RunTime{21s}), FieldsAre(21e6, RunTime{21s}, RunTime{22s}));
+  EXPECT_EQ(trace.rate_bps.at(RunTime{21s}).value, 1e6);
+}
+
+TEST(TraceEnd, TheLastRepliesFlightDoesNotLengthenARound) {
+  const std::string text =
+      "[1700000000.01] no answer yet for icmp_seq=1\n" + replies({{0.04, 1}, {0.05, 2}, {0.06, 3}});
+  const StepSeries loss =
+      endpoint_with(kOutages + "trace_end = 'repeat'", text + replies({{0.08, 5}})).up_trace.loss;
+  EXPECT_EQ(loss.at(RunTime{535ms}).value, 1);
+  EXPECT_NEAR(loss.mean(RunTime{}, RunTime{10s}), 0.2, 1e-3);
+}
+
+TEST(TraceEnd, AnEmptyLastRowIsALostPingThoughItCameEarly) {
+  const StepSeries loss =
+      endpoint_with(kOutages + "trace_end = 'repeat'", "time_s,rtt_ms\n0,40\n1,40\n2,40\n2.99,\n")
+          .up_trace.loss;
+  EXPECT_THAT(loss.at(RunTime{7500ms}), FieldsAre(1, RunTime{7s}, RunTime{8s}));
+}
+
+TEST(TraceEnd, AColumnThatEndsBeforeItsRoundHasAHole) {
+  const std::string keys = kTraced + "trace_end = 'repeat'\n",
+                    text = pings_and_rates([](int row) { return row < 5; });
+  EXPECT_THAT(refusal(keys, text), HasSubstr("a column ends at 5 s, and others at 20 s"));
+  EXPECT_EQ(endpoint_with(keys + "trace_holes = 'hold'", text).up_trace.rate_bps.at(RunTime{15s}).value, 5e6);
+}
+
 TEST(TraceEnd, ARepeatMeetsTheHolesBeforeItsOffset) {
   std::string text = rates(30);
   text.erase(text.find("\n5,6"), 4);
