@@ -535,3 +535,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lower MTU at an attached veth's other end was blamed on skein](veth-peers-lower-mtu-blamed-on-emulator.md)
 - [An attached container's packets went round the sky](attached-container-goes-round-the-sky.md)
 - [`attach` corrupted the counter of Accurate ECN](attach-corrupts-accurate-ecn.md)
+- [A repeated log's round had the wrong length](repeated-log-has-the-wrong-length.md)

@@ -276,6 +276,9 @@ TEST(RecordedLog, WhatIsPossibleButUnlikelyIsNamed) {
        "line 4 is 2 km"}};
   for (const auto& [keys, text, doubt] : cases)
     EXPECT_THAT(scenario_with(keys, text, {{"format=10"}}).warnings, Contains(HasSubstr(doubt)));
+  // The present format refuses the first two for their holes, or takes them for no log.
+  for (size_t at = 2; at < cases.size(); ++at)
+    EXPECT_THAT(scenario_with(cases[at][0], cases[at][1]).warnings, ElementsAre(HasSubstr(cases[at][2])));
   // An airliner that was out of the receivers' reach.
   EXPECT_THAT(
       scenario_with(
