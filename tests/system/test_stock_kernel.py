@@ -12,7 +12,12 @@ from support.program import FINISHED
 from support.scenario import endpoint, scenario, to_toml
 from support.stock_kernel import USER, run_as_ordinary_user
 
-pytestmark = pytest.mark.busy
+pytestmark = [
+    pytest.mark.busy,
+    pytest.mark.slow,
+    pytest.mark.xdist_group("stock-kernel"),
+    pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs"),
+]
 
 # What QUIC stacks do: one call sends ten datagrams. Before Linux 6.11 it needs checksum offload.
 SEND = """
@@ -44,9 +49,7 @@ while True:
 """
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
-def test_an_ordinary_user_sends_segmented_udp(tmp_path):
-    """The same boot shows that the user has CUBIC, and that output is kept blocking."""
+def segmented_udp_script():
     settings = scenario(
         duration="15 s",
         endpoints=[endpoint("london"), endpoint("new-york")],
@@ -57,21 +60,15 @@ def test_an_ordinary_user_sends_segmented_udp(tmp_path):
             {"name": "hasty", "on": "london", "command": hasty.COMMAND},
         ],
     )
-    script = f"""
+    return f"""
         python3 -S -c 'import fcntl, socket, time'  # Files come slowly the first time.
         echo {shlex.quote(to_toml(settings))} >scenario.toml
         skein run scenario.toml --out result
         echo "status $?, user $(id -u)"
     """
-    log = run_as_ordinary_user(script, tmp_path)
-    assert any(f"status {status}, user {USER}" in log for status in FINISHED), log
-    result = Result(tmp_path / "result")
-    assert result.app_output("receive").splitlines() == [f"1200 {n}" for n in range(10)]
-    assert (result.app_output("tcp"), len(result.app_output("hasty"))) == ("cubic\n", hasty.SIZE)
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
-def test_tcpdump_writes_its_output_under_debians_apparmor_profile(tmp_path):
+def tcpdump_script():
     commands = {
         "file": "tcpdump -n -U -w $SKEIN_OUT/x.pcap",
         "lines": "tcpdump -n -l",
@@ -79,43 +76,34 @@ def test_tcpdump_writes_its_output_under_debians_apparmor_profile(tmp_path):
         "ping": "ping -i 0.2 new-york",
     }
     apps = [{"name": name, "on": "london", "command": command} for name, command in commands.items()]
-    script = f"""
+    return f"""
         mkdir -p /home/user
         export HOME=/home/user
         tcpdump --version  # Files come slowly the first time.
         echo {shlex.quote(to_toml(scenario(duration="10 s", grace="20 s", apps=apps)))} >scenario.toml
         skein run scenario.toml --out result
     """
-    log = run_as_ordinary_user(script, tmp_path, ["/etc/apparmor.d/usr.bin.tcpdump"])
-    output = tmp_path / "result/apps"
-    assert "Permission denied" in (output / "hidden.err").read_text(), "the profile is in force"
-    assert (output / "file/x.pcap").stat().st_size > 100, log
-    assert "ICMP echo request" in (output / "lines.out").read_text(), log
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
-def test_an_ordinary_users_sweep_gives_each_run_its_own_scratch_files(tmp_path):
+def sweep_script():
     command = "echo $SKEIN_SEED | tee -a notes >>/tmp/notes; cat notes /tmp/notes >$SKEIN_OUT/seen"
     settings = scenario(
         duration="3 s", grace="20 s", apps=[{"name": "app", "on": "london", "command": command}]
     )
-    script = f"""
+    return f"""
         echo {shlex.quote(to_toml(settings))} >scenario.toml
         echo old | tee notes >/tmp/notes
         skein sweep scenario.toml --seeds 1-2 --jobs 1 --out study
         echo seen $(cat study/runs/*/apps/app/seen), left $(cat notes /tmp/notes)
     """
-    log = run_as_ordinary_user(script, tmp_path)
-    assert "seen old 1 1 old 2 2, left old old" in log, log
 
 
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
-def test_an_ordinary_user_has_mptcp_nat_and_attach(tmp_path):
+def mptcp_script():
     links = [{"name": "dish"}, {"name": "lte", "ground": True}]
     apps = [{"on": ["a", "v"], "command": "python3 -S probe serve mptcp"}]
     own = {"links": links, "devices": ["phone"], "nat": True}
     settings = world(own, duration="500 s", time={"dilation": 0}, record={}, apps=apps)
-    script = f"""
+    return f"""
         echo {shlex.quote(Path(link_probe.__file__).read_text())} >probe
         echo {shlex.quote(to_toml(settings))} >scenario.toml
         probe="python3 -S probe"
@@ -135,7 +123,46 @@ def test_an_ordinary_user_has_mptcp_nat_and_attach(tmp_path):
         skein stop
         wait $run
     """
-    log = run_as_ordinary_user(script, tmp_path)
+
+
+@pytest.fixture(scope="module")
+def guest(tmp_path_factory):
+    """What each script left, after one boot for all of them."""
+    folder = tmp_path_factory.mktemp("guest")
+    scripts = {
+        "segmented_udp": segmented_udp_script(),
+        "tcpdump": tcpdump_script(),
+        "sweep": sweep_script(),
+        "mptcp": mptcp_script(),
+    }
+    run_as_ordinary_user(scripts, folder, ["/etc/apparmor.d/usr.bin.tcpdump"])
+    return folder
+
+
+def test_an_ordinary_user_sends_segmented_udp(guest):
+    """The same run shows that the user has CUBIC, and that output is kept blocking."""
+    log = (guest / "segmented_udp/log").read_text()
+    assert any(f"status {status}, user {USER}" in log for status in FINISHED), log
+    result = Result(guest / "segmented_udp/result")
+    assert result.app_output("receive").splitlines() == [f"1200 {n}" for n in range(10)]
+    assert (result.app_output("tcp"), len(result.app_output("hasty"))) == ("cubic\n", hasty.SIZE)
+
+
+def test_tcpdump_writes_its_output_under_debians_apparmor_profile(guest):
+    log = (guest / "tcpdump/log").read_text()
+    output = guest / "tcpdump/result/apps"
+    assert "Permission denied" in (output / "hidden.err").read_text(), "the profile is in force"
+    assert (output / "file/x.pcap").stat().st_size > 100, log
+    assert "ICMP echo request" in (output / "lines.out").read_text(), log
+
+
+def test_an_ordinary_users_sweep_gives_each_run_its_own_scratch_files(guest):
+    log = (guest / "sweep/log").read_text()
+    assert "seen old 1 1 old 2 2, left old old" in log, log
+
+
+def test_an_ordinary_user_has_mptcp_nat_and_attach(guest):
+    log = (guest / "mptcp/log").read_text()
     assert "seen joined joined 10.0.0.1 fd00::1" in log, log
-    by_lte = [row for row in Result(tmp_path / "result").packets if row["from"] == "a.lte"]
+    by_lte = [row for row in Result(guest / "mptcp/result").packets if row["from"] == "a.lte"]
     assert {row["dst_port"] for row in by_lte} & {row["src_port"] for row in by_lte} >= {link_probe.PORT}

@@ -29,10 +29,9 @@ INIT = f"""#!/busybox sh
 /busybox chmod 666 /dev/net/tun
 # Linux makes no user namespace under a root that is not the topmost mount, nor moves the initial one.
 /busybox mount -t tmpfs -o mode=755 tmpfs /guest
-/busybox cp -a /busybox /etc /skein /script /guest/
+/busybox cp -a /busybox /etc /skein /scripts /guest/
 cd /guest
-/busybox mkdir proc sys dev usr run tmp work home
-/busybox chmod 1777 tmp home
+/busybox mkdir proc sys dev usr run work
 for name in bin sbin lib lib64; do /busybox ln -s usr/$name $name; done
 for name in proc sys dev; do /busybox mount --move /$name $name; done
 for name in usr work; do /busybox mount -t 9p -o trans=virtio,cache=loose,msize=500000 $name $name; done
@@ -42,11 +41,16 @@ for profile in /*.apparmor; do
 done
 /busybox ip link set lo up
 exec /busybox switch_root . /busybox sh -c '
-  cd /home
   export HOME=/home PATH=/usr/bin:/
-  /usr/bin/setpriv --reuid {USER} --regid {USER} --clear-groups bash /script >log 2>&1
-  cp -r log result /work/
-  sync
+  for name in $(ls /scripts); do
+    mkdir -m 1777 /home /tmp
+    cd /home
+    /usr/bin/setpriv --reuid {USER} --regid {USER} --clear-groups bash /scripts/$name >log 2>&1
+    cp -r log result /work/$name/
+    sync
+    cd /
+    rm -rf /home /tmp
+  done
   /busybox poweroff -f'
 """
 
@@ -97,19 +101,24 @@ def _copy_modules(modules, root):
         shutil.copy(modules / name, copy)
 
 
-def run_as_ordinary_user(script, folder, apparmor_profiles=()):
-    """Runs a bash script in the guest, and returns its output. Its ./result becomes folder/result."""
+def run_as_ordinary_user(scripts, folder, apparmor_profiles):
+    """Runs named bash scripts in one boot, each with a new /home and /tmp.
+
+    A script's output becomes folder/NAME/log, and its ./result becomes folder/NAME/result.
+    """
     packages, root = _unpacked_packages(), folder / "initramfs"
     busybox, modules = _busybox_and_modules(packages)
-    for name in ("proc", "sys", "dev", "guest", "etc"):
+    for name in ("proc", "sys", "dev", "guest", "etc", "scripts"):
         (root / name).mkdir(parents=True)
+    for name in scripts:
+        (folder / name).mkdir()
     _copy_modules(modules, root)
     shutil.copy(busybox, root)
     shutil.copy(PROGRAM, root / "skein")
     shutil.copytree("/etc/alternatives", root / "etc/alternatives", symlinks=True)
     for name, text in {
         "init": INIT,
-        "script": script,
+        **{f"scripts/{name}": script for name, script in scripts.items()},
         "etc/hosts": "127.0.0.1 localhost\n",
         "etc/passwd": f"user:x:{USER}:{USER}::/home:/bin/sh\n",
     }.items():
@@ -143,9 +152,8 @@ def run_as_ordinary_user(script, folder, apparmor_profiles=()):
             for word in ("-virtfs", f"local,mount_tag={tag},security_model=none,{how}")
         ),
         stdin=subprocess.DEVNULL,
-        timeout=600,
+        timeout=600 * len(scripts),
         # Linux shares a core by sessions first, and the tests' own has to cover every core.
         start_new_session=True,
     )
-    assert (folder / "log").exists(), console.decode(errors="replace")
-    return (folder / "log").read_text()
+    assert all((folder / name / "log").exists() for name in scripts), console.decode(errors="replace")
