@@ -65,6 +65,7 @@ def test_a_login_that_is_dropped_is_tried_again(skein):
 def test_a_login_that_hangs_is_given_up(skein):
     estate = Estate(skein, 1).edit(a=Place("m0"))
     estate.ssh.write_text("#!/bin/sh\nexec sleep infinity\n")
+    skein.prefix = [*skein.prefix, "faketime", "-m", "-f", "+0 x10"]  # Its minute passes in 6 s.
     assert "could not start a" in estate.up(INCOMPLETE).stderr
 
 
