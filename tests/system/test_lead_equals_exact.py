@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from support.offline import MS, SHELL, event, send
+from support.offline import MS, SHELL, event, send, stream, world
 from support.scenario import scenario
 
 # Satellite k is over longitude 15 k. The narrow links, the background's ends and shares, and the real pairs.
@@ -71,10 +71,11 @@ def test_a_ring_whose_bottlenecks_real_load_overfills(skein, name):
 
 def random_world(draw):
     """A fast sky with full queues, in which each feature that a lead allows may be on."""
-    queue = lambda: {"queue": draw.choice(["5 ms", "40 ms", "20 kB"])}  # noqa: E731
-    managed = lambda: {
-        "discipline": draw.choice(["tail_drop"] * 3 + ["codel", "fq_codel", "dualpi2"])
-    }  # noqa: E731
+
+    def queue():
+        disciplines = ["tail_drop"] * 3 + ["codel", "fq_codel", "dualpi2"]
+        return {"queue": draw.choice(["5 ms", "40 ms", "20 kB"]), "discipline": draw.choice(disciplines)}
+
     outages = [{}, {"outage": "20 ms"}, {"outage": "30 ms", "during_outage": "hold"}]
     places = {"west": (40, -5), "east": (45, 35), "south": (10, 20)}
     flows = [("west", "east"), ("east", "gateway"), ("gateway", "south"), ("south", "west")]
@@ -84,9 +85,9 @@ def random_world(draw):
         duration="900 ms",
         time={"dilation": draw.choice([1, 50]), "epoch": draw.choice(["20 ms", "3 ms", "100 ms"])},
         shells=[SHELL],
-        satellite={"rate": draw.choice(["20 Mbit/s", "1 Gbit/s"]), **queue(), **managed()},
-        isl={"rate": "10 Mbit/s", **queue(), **managed()},
-        gateway={"rate": "8 Mbit/s", "antennas": draw.choice([1, 4]), **queue(), **managed()},
+        satellite={"rate": draw.choice(["20 Mbit/s", "1 Gbit/s"]), **queue()},
+        isl={"rate": "10 Mbit/s", **queue()},
+        gateway={"rate": "8 Mbit/s", "antennas": draw.choice([1, 4]), **queue()},
         gateways=[{"name": "g0", "lat": 48, "lon": 8}, {"name": "g1", "lat": 20, "lon": 30}],
         handover={"in_flight": draw.choice(["forward", "drop"]), **draw.choice(outages)},
         routing=draw.choice([{}, {}, {"split": "flow"}, {"split": "packet"}]),
@@ -120,3 +121,14 @@ def test_a_random_world(skein, seed):
         skein, settings, packets, draw.choice(["10 ms", "150 ms", "2 s"]), draw.choice([1, 2, 3])
     )
     assert 0 < exact.summary["real"]["delivered"] < len(packets)
+
+
+def test_routers_and_totals_count_each_packet_once(skein):
+    """With room for all, real packets alter no synthetic packet's way."""
+    settings = world(
+        terminals=[{"name": "u", "count": 20, "lat": 47, "lon": 7, "radius": "900 km"}],
+        traffic=[{"from": "u", "to": "gateway", "rate": "5 Mbit/s"}],
+    )
+    exact, ahead = compare(skein, settings, stream("a", "v", MS, 1500 * MS) + stream("v", "a", MS, 1500 * MS))
+    assert ahead.table("nodes") == exact.table("nodes")
+    assert ahead.summary["releases"] == exact.summary["releases"]

@@ -25,7 +25,7 @@ void FrontDesk::open_window() {
   Feed& feed = my_.lead.feed;
   for (unsigned worker = 0; worker < feed.workers(); ++worker) {
     const Feed::Page& page = feed.page(worker, now);
-    for (const Summary& summary : page.summaries) take(summary, now);
+    for (const BucketSummary& summary : page.summaries) take(summary, now);
     for (const Copy& copy : page.copies) {
       if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
@@ -39,7 +39,7 @@ void FrontDesk::close_window(RunTime now) {
   my_.lead.feed.note_read(now);
 }
 
-void FrontDesk::take(const Summary& summary, RunTime now) {
+void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   const auto [from, to, busy_until] = summary;
   const uint32_t link = from == to ? kNoSuchLink : epoch_->slot->find_link(from, to);
   if (from != to && link == kNoSuchLink) return;

@@ -44,7 +44,7 @@ class FrontDesk {
  private:
   using Ends = std::pair<NodeId, NodeId>;
 
-  void take(const Summary& summary, RunTime now);
+  void take(const BucketSummary& summary, RunTime now);
   bool is_rough(Ends bucket, TickTime came, Ticks wait) const;
 
   Parts my_;

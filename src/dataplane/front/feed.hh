@@ -19,7 +19,7 @@ struct Copy {
 };
 
 // A cold bucket that has a noticeable backlog in the background. With `from` as `to`, a satellite's own.
-struct Summary {
+struct BucketSummary {
   NodeId from{}, to{};
   TickTime busy_until{};
 };
@@ -37,7 +37,7 @@ class Feed {
 
   struct alignas(64) Page {
     std::vector<Copy> copies;
-    std::vector<Summary> summaries;  // As the page starts.
+    std::vector<BucketSummary> summaries;  // As the page starts.
   };
 
   Feed(unsigned workers, Nanos lead)
