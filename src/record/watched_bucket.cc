@@ -15,7 +15,7 @@ void WatchedBucket::note(const Arrival& arrival, RunTime stop) {
     User& user = users_[{arrival.real->from, arrival.real->to}];
     user = {arrival.time, user.packets + 1, arrival.node, arrival.bucket_to};
   }
-  ++sample_.packets;
+  sample_.packets += arrival.packets;
   sample_.bytes += arrival.bytes;
   sample_.backlog = std::max(sample_.backlog, arrival.backlog);
 }

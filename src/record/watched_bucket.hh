@@ -17,6 +17,7 @@ class WatchedBucket {
     double rate_bps = 0;
     const Entry* real = nullptr;  // Null unless it goes from one endpoint to another.
     NodeId node{}, bucket_to{};   // What that pair's rows call the queue.
+    uint32_t packets = 1;         // That it stands for.
   };
 
   explicit WatchedBucket(bool is_own_link = false) : is_own_link_(is_own_link) {}
@@ -25,7 +26,9 @@ class WatchedBucket {
   // Nothing counts from the run's `stop` on, once that is known.
   void note(const Arrival& arrival, RunTime stop);
   // These two are for a packet that came then, in this epoch.
-  void note_drop(RunTime came) { sample_.queue_full += has_counted(came) ? 1 : 0; }
+  void note_drop(RunTime came, uint32_t packets = 1) {
+    sample_.queue_full += has_counted(came) ? packets : 0;
+  }
   void note_wait(RunTime came, Nanos wait) {
     if (has_counted(came)) sample_.backlog = std::max(sample_.backlog, wait);
   }

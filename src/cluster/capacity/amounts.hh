@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <string>
 #include <utility>
 #include <vector>
@@ -31,6 +32,12 @@ inline std::string headed(std::string_view heading, const Lines& lines) {
   std::string text;
   for (const std::string& line : lines) text += fmt::format("{:<12}{}\n", std::exchange(heading, ""), line);
   return text;
+}
+
+inline double down_to_two_figures(double value) {
+  if (value == 0 || std::isinf(value)) return value;
+  const double unit = std::pow(10, std::floor(std::log10(value)) - 1);
+  return std::stod(fmt::format("{:.2g}", std::floor(value / unit) * unit));
 }
 
 }  // namespace skein

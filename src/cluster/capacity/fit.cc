@@ -109,18 +109,16 @@ class Judge {
 
 }  // namespace
 
-double Fit::most_scale(double scale) const {
-  const double most = scale * headroom;
-  if (most == 0 || std::isinf(most)) return most;
-  const double unit = std::pow(10, std::floor(std::log10(most)) - 1);
-  return std::stod(fmt::format("{:.2g}", std::floor(most / unit) * unit));
-}
+double Fit::most_scale(double scale) const { return down_to_two_figures(scale * headroom); }
 
 std::string Fit::remedy() const {
   if (headroom == 0) return "it would not fit even without synthetic traffic";
   if (headroom >= 1) return fmt::format("--workers {} would fit", workers);
-  return fmt::format("there is room for {:g} times its synthetic traffic{}, so use more cores or hosts",
-                     most_scale(1), needs_more_workers ? fmt::format(" with --workers {}", workers) : "");
+  const std::string more = needs_more_workers ? fmt::format(" --workers {}", workers) : "";
+  if (sample) return fmt::format("--sample {:g}{} would fit", *sample, more);
+  return fmt::format("there is room for {:g} times its synthetic traffic{}{}{}{}; use more cores or hosts",
+                     most_scale(1), more.empty() ? "" : " with", more, obstacle.empty() ? "" : ", and ",
+                     obstacle);
 }
 
 Fit judge_fit(const Survey& found, std::span<const HostRoom> rooms, std::span<const HostNeeds> needs) {

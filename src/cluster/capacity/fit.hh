@@ -15,6 +15,9 @@ struct Fit {
   double headroom = 0;
   unsigned workers = 0;             // For each host, in the remedy.
   bool needs_more_workers = false;  // The plan has fewer.
+  // If `headroom` is below 1: as in SampleAdvice.
+  std::optional<double> sample;
+  std::string obstacle;
 
   bool fits() const { return problems.empty(); }
   // The highest --scale that fits, rounded down to two figures, given the present one.

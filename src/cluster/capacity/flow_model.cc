@@ -406,7 +406,7 @@ FlowModel::FlowModel(const Network& network, const Demand& demand, RunTime momen
     : network_(network), demand_(demand) {
   for (const Traffic& traffic : network.scenario().traffic) {
     is_running_.push_back(is_running(traffic, moment));
-    packet_bits_.push_back(8 * mean_packet_bytes(traffic));
+    packet_bits_.push_back(8 * mean_lump_bytes(network.scenario(), traffic));
   }
   samples_ = sample_flows(demand, samples, is_running_);
   if (network.scenario().routing.splits_by_packet) split_by_packet(samples);

@@ -38,7 +38,9 @@ void trace_pairs(const Network& network, const Epoch& epoch, ColumnRange columns
 
 void note_pair_loads(const Epoch& epoch, const EpochLoad& load, std::span<PairLoad> pairs) {
   for (PairLoad& pair : pairs) {
+    pair.passages += pair.routers.empty() ? 0 : 1;
     const auto pass = [&](const HotSpot& spot) {
+      if (spot.load() > 0) pair.loaded.push_back(spot);
       if (spot.load() > pair.fullest.back().load()) pair.fullest.back() = spot;
     };
     for (size_t at = 0; at < pair.routers.size(); ++at) {

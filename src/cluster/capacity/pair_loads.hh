@@ -18,7 +18,10 @@ struct HotSpot {
 struct PairLoad {
   NodeId from{}, to{};
   std::vector<HotSpot> fullest;  // For each surveyed slot in which they have a path.
-  std::vector<NodeId> routers;   // In the slot that is being surveyed.
+  // The buckets with any load, of all the times that the path was looked at.
+  std::vector<HotSpot> loaded;
+  uint32_t passages = 0;
+  std::vector<NodeId> routers;  // In the slot that is being surveyed.
 };
 
 // Among a few endpoints, every pair, both ways. Among many, those that some load follows, and then the first

@@ -10,7 +10,7 @@ std::vector<RunTime> phase_starts(const Scenario& scenario, const Demand& demand
   std::vector<double> packet_bits, rates_bps;
   for (const Traffic& traffic : scenario.traffic) {
     rates_bps.push_back(traffic.rate_bps);
-    packet_bits.push_back(8 * mean_packet_bytes(traffic));
+    packet_bits.push_back(8 * mean_lump_bytes(scenario, traffic));
     if (traffic.start >= std::min(traffic.stop, RunTime{scenario.duration})) continue;
     starts.insert(traffic.start);
     stops.insert(traffic.stop);

@@ -6,8 +6,10 @@
 #include <map>
 
 #include "cluster/capacity/phases.hh"
+#include "cluster/capacity/sample_advice.hh"
 #include "model/routing/load_balancer.hh"
 #include "model/topology/cells.hh"
+#include "model/traffic/least_sample.hh"
 #include "results/merge/describe.hh"
 
 namespace skein {
@@ -135,7 +137,34 @@ Json hot_spots_json(const Network& network, std::span<const HotSpot> spots) {
   return list;
 }
 
-Json pairs_json(const Network& network, std::span<const PairLoad> pairs) {
+// The mean over the surveyed slots and phases.
+Json lump_wait_json(const PairLoad& pair, double packet_bytes, double sample) {
+  if (sample == 1) return {};
+  double sum_s = 0;
+  for (const HotSpot& spot : pair.loaded)
+    sum_s += wait_for_lumps_s(spot.load(), 8 * packet_bytes / spot.rate_bps, sample);
+  return std::llround(1e9 * ratio(sum_s, pair.passages));
+}
+
+// The one that is advised, or else the scenario's.
+double sample_in_view(const Preview& preview) {
+  return preview.fit.sample.value_or(preview.network.scenario().background.sample);
+}
+
+Json sample_json(const Preview& preview) {
+  const Scenario& scenario = preview.network.scenario();
+  Json whole = Json::array();
+  for (size_t entry = 0; entry < scenario.traffic.size(); ++entry)
+    if (!scenario.traffic[entry].can_be_sampled) whole.push_back(entry);
+  const bool has_any = whole.size() < scenario.traffic.size();
+  return {{"given", scenario.background.sample},
+          {"least", has_any ? least_sample(preview.network, preview.demand).rounded() : 1},
+          {"of_waits", sample_in_view(preview)},
+          {"whole_entries", whole}};
+}
+
+Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double sample) {
+  const double packet_bytes = usual_sampled_bytes(network.scenario());
   Json list = Json::array();
   for (const PairLoad& pair : pairs) {
     if (pair.fullest.empty()) continue;
@@ -148,6 +177,7 @@ Json pairs_json(const Network& network, std::span<const PairLoad> pairs) {
                     {"slots_loaded", loaded},
                     {"least_load", least.load()},
                     {"most_load", most.load()},
+                    {"lump_wait_ns", lump_wait_json(pair, packet_bytes, packet_bytes > 0 ? sample : 1)},
                     {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
   }
   return list;
@@ -234,6 +264,7 @@ Json fit_json(const Fit& fit, double scale) {
   return {{"fits", fit.fits()},
           {"problems", fit.problems},
           {"remedy", fit.fits() ? Json{} : Json(fit.remedy())},
+          {"sample", fit.sample ? Json(*fit.sample) : Json{}},
           {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))},
           {"headroom", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(1))}};
 }
@@ -259,9 +290,19 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
       network(std::move(scenario)),
       demand(network),
       placement(place(network, demand, names_of(rooms), powers_of(network, demand, rooms))),
-      found(survey(network, demand, placement, effort)),
-      needs(estimate_needs(network, demand, placement, found, rooms)),
-      fit(judge_fit(found, rooms, needs)) {}
+      found(survey(network, demand, placement, effort)) {
+  require_sound_sample(network, demand);
+  judge_again();
+}
+
+void Preview::judge_again() {
+  needs = estimate_needs(network, demand, placement, found, rooms);
+  fit = judge_fit(found, rooms, needs);
+  if (fit.headroom == 0 || fit.headroom >= 1) return;
+  SampleAdvice advice{network, demand, fit.headroom};
+  fit.sample = advice.sample;
+  fit.obstacle = std::move(advice.obstacle);
+}
 
 Json preview_json(const Preview& preview, double scale) {
   const Network& network = preview.network;
@@ -303,7 +344,8 @@ Json preview_json(const Preview& preview, double scale) {
       {"missing_routes", missing_routes_json(network, found.missing_routes)},
       {"traffic", traffic_json(scenario, found)},
       {"cells", cells},
-      {"paths", pairs_json(network, found.pairs)},
+      {"paths", pairs_json(network, found.pairs, sample_in_view(preview))},
+      {"sample", sample_json(preview)},
       {"busiest_links", hot_spots_json(network, found.links)},
       {"busiest_satellites", hot_spots_json(network, found.satellites)},
       {"link_state_cores", found.link_state_cores},

@@ -17,10 +17,7 @@ struct Preview {
     judge_again();
   }
   // Once `rooms` have changed.
-  void judge_again() {
-    needs = estimate_needs(network, demand, placement, found, rooms);
-    fit = judge_fit(found, rooms, needs);
-  }
+  void judge_again();
 
   std::vector<HostRoom> rooms;
   const Network network;

@@ -178,7 +178,29 @@ Lines pair_paths(const Json& all) {
                                 path["slots_loaded"].get<size_t>(), counted(path["slots"], "slot")));
     if (!path["fullest"].is_null())
       lines.back() += ", up to " + hot_spots(Json::array({path["fullest"]})).front();
+    if (!path["lump_wait_ns"].is_null())
+      lines.back() += fmt::format("; lumps add {:.2f} ms", 1e3 * seconds_of(path["lump_wait_ns"]));
   }
+  return lines;
+}
+
+Lines sample(const Json& preview) {
+  const Json& all = preview["sample"];
+  if (all["of_waits"] == 1) return {};
+  Lines lines{fmt::format("{:g}{}; the least is {:g}", all["of_waits"].get<double>(),
+                          all["of_waits"] == all["given"] ? "" : " is advised", all["least"].get<double>())};
+  const Json& paths = preview["paths"];
+  const auto wait_of = [](const Json& path) { return path["lump_wait_ns"]; };
+  if (const auto worst = std::max_element(
+          paths.begin(), paths.end(), [&](const Json& a, const Json& b) { return wait_of(a) < wait_of(b); });
+      worst != paths.end() && !wait_of(*worst).is_null()) {
+    lines.push_back(
+        fmt::format("its lumps add about {:.2f} ms to the mean wait from {} to {}, and less elsewhere",
+                    1e3 * seconds_of(wait_of(*worst)), text_of((*worst)["from"]), text_of((*worst)["to"])));
+  }
+  Lines whole;
+  for (const Json& entry : all["whole_entries"]) whole.push_back("traffic." + entry.dump());
+  if (!whole.empty()) lines.push_back("these run whole: " + first_few(whole, kMostNamed));
   return lines;
 }
 
@@ -235,6 +257,7 @@ std::string preview_text(const Json& preview) {
   text += headed("paths", pair_paths(preview["paths"]));
   text += headed("links", hot_spots(preview["busiest_links"]));
   text += headed("satellites", hot_spots(preview["busiest_satellites"]));
+  text += headed("sample", sample(preview));
   text += headed("needs", needs(preview["needs"]));
   text += headed("fits", verdict(preview));
   return text;

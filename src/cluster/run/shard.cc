@@ -5,6 +5,7 @@
 #include "base/thread_failures.hh"
 #include "cluster/run/answer_gate.hh"
 #include "model/scenario/devices.hh"
+#include "model/traffic/least_sample.hh"
 
 namespace skein {
 namespace {
@@ -88,7 +89,9 @@ ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bo
       threads(plan_threads(
           network, demand, placement,
           thread_request(plan, form_of(plan, host), has_network, placement.shares[index_of(host)]))),
-      end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {}
+      end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {
+  require_sound_sample(network, demand);
+}
 
 Shard::Shard(const ShardSetup& setup)
     : layout_(setup.layout),

@@ -42,12 +42,12 @@ void BucketWatch::begin_slot(const Slot& slot) {
   watched_ = std::move(kept);
 }
 
-std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, uint32_t bytes,
-                                                 const Entry* real, Nanos waited) {
+std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, Lump lump, const Entry* real,
+                                                 Nanos waited) {
   const Nanos backlog = waited + backlog_at(buckets_.routers()[index_of(router)].busy_until, reached);
-  const std::optional<TickTime> leaves = buckets_.pass_router(router, reached, bytes);
+  const std::optional<TickTime> leaves = buckets_.pass_router(router, reached, lump);
   if (network_.is_satellite(router))
-    note({router, router, real, reached, bytes, backlog, epoch_->satellite_limiter(router), !leaves});
+    note({router, router, real, reached, lump, backlog, epoch_->satellite_limiter(router), !leaves});
   // The router may have just been refreshed for this epoch.
   if (const auto any = watched_.lower_bound({router, NodeId{0}});
       any != watched_.end() && any->first.first == router)
@@ -55,30 +55,29 @@ std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached,
   return leaves;
 }
 
-Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
+Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters, Lump lump,
                                         const Entry* real, Nanos waited) {
   const Slot& slot = *epoch_->slot;
   const NodeId from = slot.links[link].from;
   const Nanos backlog = waited + backlog_at(buckets_.link_busy_until(link), enters);
-  const Buckets::Outcome outcome = buckets_.pass_link(link, enters, bytes);
-  note({from, slot.links[link].to, real, reached, bytes, backlog, epoch_->link_limiter(link),
+  const Buckets::Outcome outcome = buckets_.pass_link(link, enters, lump);
+  note({from, slot.links[link].to, real, reached, lump, backlog, epoch_->link_limiter(link),
         outcome.fate == Fate::kQueueFull});
   return outcome;
 }
 
 Buckets::Outcome BucketWatch::pass_ended_link(const Link& link, LinkQueue& queue, RunTime reached,
-                                              TickTime enters, uint32_t bytes, const Entry* real,
-                                              Nanos waited) {
+                                              TickTime enters, Lump lump, const Entry* real, Nanos waited) {
   const Nanos backlog = waited + backlog_at(queue.busy_until, enters);
-  const Buckets::Outcome outcome = buckets_.pass_ended_link(link, queue, enters, bytes);
-  note({link.from, link.to, real, reached, bytes, backlog, buckets_.limiter_between(link.from, link.to),
+  const Buckets::Outcome outcome = buckets_.pass_ended_link(link, queue, enters, lump);
+  note({link.from, link.to, real, reached, lump, backlog, buckets_.limiter_between(link.from, link.to),
         outcome.fate == Fate::kQueueFull});
   return outcome;
 }
 
-void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
+void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, Lump lump, const Entry* real,
                             Nanos waited) {
-  note({router, bucket_to, real, now, bytes, waited, buckets_.limiter_between(router, bucket_to), true});
+  note({router, bucket_to, real, now, lump, waited, buckets_.limiter_between(router, bucket_to), true});
 }
 
 void BucketWatch::note(const Arrival& arrival) {
@@ -92,10 +91,11 @@ void BucketWatch::note(const Arrival& arrival) {
     found = watched_.try_emplace(ends).first;
     buckets_.take_care(arrival.node);
   }
-  found->second.note({arrival.reached, arrival.bytes, arrival.backlog, arrival.limiter.rate_bps(),
-                      is_of_pair ? arrival.real : nullptr, arrival.node, arrival.bucket_to},
-                     recorder_.stop_time());
-  if (arrival.is_dropped) found->second.note_drop(arrival.reached);
+  found->second.note(
+      {arrival.reached, arrival.lump.bytes, arrival.backlog, arrival.limiter.rate_bps(),
+       is_of_pair ? arrival.real : nullptr, arrival.node, arrival.bucket_to, arrival.lump.packets},
+      recorder_.stop_time());
+  if (arrival.is_dropped) found->second.note_drop(arrival.reached, arrival.lump.packets);
 }
 
 }  // namespace skein

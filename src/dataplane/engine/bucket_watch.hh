@@ -24,15 +24,14 @@ class BucketWatch {
   // Records the present epoch. Call it when no other will follow.
   void record() const;
   // As those of Buckets. A packet that has `waited` in a managed queue counts as it leaves that.
-  std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes, const Entry* real,
+  std::optional<TickTime> pass_router(NodeId router, RunTime reached, Lump lump, const Entry* real,
                                       Nanos waited);
-  Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
-                             const Entry* real, Nanos waited);
+  Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, Lump lump, const Entry* real,
+                             Nanos waited);
   Buckets::Outcome pass_ended_link(const Link& link, LinkQueue& queue, RunTime reached, TickTime enters,
-                                   uint32_t bytes, const Entry* real, Nanos waited);
+                                   Lump lump, const Entry* real, Nanos waited);
   // For one that such a queue drops.
-  void note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
-                 Nanos waited);
+  void note_drop(NodeId router, NodeId bucket_to, RunTime now, Lump lump, const Entry* real, Nanos waited);
 
  private:
   using Ends = std::pair<NodeId, NodeId>;
@@ -41,7 +40,7 @@ class BucketWatch {
     NodeId node{}, bucket_to{};   // The same for a satellite's own bucket.
     const Entry* real = nullptr;  // Null for a synthetic packet.
     RunTime reached{};            // The router.
-    uint32_t bytes = 0;
+    Lump lump = 0;
     Nanos backlog{0};
     Limiter limiter;
     bool is_dropped = false;

@@ -17,8 +17,12 @@ static_assert(kMaxRouters < Course::kMaxIndex &&
 namespace {
 
 // Plain hops work out a packet's time on a link with 52 bits.
-bool suits_plain_hops(const Limiter& limiter) {
-  return limiter.ticks_per_byte * Packet::kMaxPlainBytes < 0x1p52;
+bool suits_plain_hops(const Limiter& limiter, double weight) {
+  return limiter.ticks_per_byte * Packet::kMaxPlainBytes * weight < 0x1p52;
+}
+
+bool is_small(Lump lump) {
+  return lump.bytes <= Packet::kMaxPlainBytes && lump.others_bytes == 0 && lump.packets == 1;
 }
 
 // Whether an event changed the bucket so lately that some of its tokens were earned at another rate.
@@ -53,6 +57,7 @@ Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, 
       may_outlive_a_host_(setup.may_outlive_a_host()),
       runs_all_(setup.is_front),
       worker_(worker),
+      sample_weight_(setup.demand.sample_weight()),
       store_(store),
       cursor_(cursor),
       routers_(store.routers[worker].data()),
@@ -213,7 +218,8 @@ bool Buckets::is_usual(NodeId satellite) const {
   return own == usual_satellite_ &&
          routers_[index_of(satellite)].longest_pass ==
              longest_pass(network_.scenario().satellite.management, own) &&
-         suits_plain_hops(own) && until - own.queue - own.time_for(Packet::kMaxPlainBytes) >= epoch_->end &&
+         suits_plain_hops(own, sample_weight_) &&
+         until - own.queue - own.time_for(Packet::kMaxPlainBytes * sample_weight_) >= epoch_->end &&
          !has_older_tokens(cursor_, epoch_->start, satellite, kNoNode, own);
 }
 
@@ -246,7 +252,7 @@ void Buckets::refresh(NodeId router) {
     RunTime lasts_until = std::min({slot.end, cut_by_order_, cut_by_loss_});
     if (may_outlive_far_host(slot.links[link], limiter))
       lasts_until = std::min(lasts_until, cursor_.sure_until(slot));
-    state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
+    state.until = suits_plain_hops(limiter, sample_weight_) && (has_bursts_ || limiter.burst == Ticks{0}) &&
                           !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
                       ? std::min<TickTime>(limiter.until, lasts_until - Nanos{1})
                       : LinkState::kNoPlainHops;
@@ -254,11 +260,12 @@ void Buckets::refresh(NodeId router) {
   }
 }
 
-std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uint32_t bytes) {
+std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, Lump lump) {
+  const uint32_t bytes = lump.bytes;
   RouterState& state = routers_[index_of(router)];
   // On the terms of a plain hop, as most real packets are, the rates to come do not matter.
-  if (!state.needs_care() && network_.is_satellite(router) && bytes <= Packet::kMaxPlainBytes &&
-      reached >= epoch_->start && reached < epoch_->end && state.lets_pass(reached) &&
+  if (!state.needs_care() && network_.is_satellite(router) && is_small(lump) && reached >= epoch_->start &&
+      reached < epoch_->end && state.lets_pass(reached) &&
       !usual_satellite_.is_full(state.busy_until, reached)) {
     const TickTime leaves = usual_satellite_.charge(state.busy_until, reached, bytes);
     cursor_.note_departure(leaves);
@@ -267,46 +274,44 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uin
   }
   const std::optional<TickTime> leaves =
       LinkOutlook{cursor_, router, kNoNode, reached, limiter_of(router)}.pass(state.busy_until, reached,
-                                                                              bytes);
+                                                                              lump);
   if (bytes > Packet::kMaxPlainBytes) count(index_of(router));
-  if (leaves) state.counts += RouterState::kOnePacket + bytes;
+  if (leaves) state.counts += lump.packets * RouterState::kOnePacket + bytes;
   return leaves;
 }
 
-Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
+Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump) {
   LinkState& state = links_[link];
   const Way way{epoch_->slot->links[link], state.queue, Nanos{state.far_end.delay_ns},
                 epoch_->added_delay(link), epoch_->link_loss(link)};
   if (TickTime busy_until = state.queue.busy_until; enters >= epoch_->start && enters <= state.until &&
-                                                    bytes <= Packet::kMaxPlainBytes &&
+                                                    is_small(lump) &&
                                                     busy_until - enters <= state.longest_wait) {
     const Limiter plain{.ticks_per_byte = state.ticks_per_byte, .burst = state.burst};
-    if (const TickTime leaves = plain.charge(busy_until, enters, bytes); leaves <= state.until) {
+    if (const TickTime leaves = plain.charge(busy_until, enters, lump.bytes); leaves <= state.until) {
       state.queue.busy_until = busy_until;
       cursor_.note_departure(leaves);
       return send_over(way, from_ticks(leaves));
     }
   }
-  return pass_with_care(way, epoch_->link_limiter(link), enters, bytes);
+  return pass_with_care(way, epoch_->link_limiter(link), enters, lump);
 }
 
-Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters,
-                                          uint32_t bytes) {
+Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, Lump lump) {
   const KnownNetwork known{network_, cursor_.calendar()};
   const uint64_t epoch = index_of(epoch_->id);
   const BucketChanges::Settings settings = isl_settings(known, epoch, link.from, link.to);
   const Vec3 span = epoch_->positions[index_of(link.from)] - epoch_->positions[index_of(link.to)];
   const Nanos delay = link_delay(std::sqrt(dot(span, span))) + settings.added_delay;
   return pass_with_care({link, queue, delay, settings.added_delay, settings.loss.value_or(0)},
-                        isl_limiter(known, epoch, link.from, link.to), enters, bytes);
+                        isl_limiter(known, epoch, link.from, link.to), enters, lump);
 }
 
-Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter, TickTime enters,
-                                         uint32_t bytes) {
+Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump) {
   const Slot& slot = *epoch_->slot;
   LinkOutlook outlook{cursor_, way.link.from, way.link.to, from_ticks(enters), limiter};
   const RunTime turn = from_ticks(std::max(enters, way.queue.busy_until));
-  const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, bytes);
+  const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, lump);
   if (!sent) return {{Fate::kQueueFull}};
   const RunTime leaves = from_ticks(*sent);
   const std::optional<RunTime> lost =
@@ -361,7 +366,7 @@ LinkTally Buckets::passed_by(NodeId router) const {
 }
 
 void Buckets::make_room_to_count(size_t hops) {
-  if (uncounted_hops_ + hops > RouterState::kMostPackets) count_all();
+  if (uncounted_hops_ + hops > most_hops_) count_all();
   uncounted_hops_ += hops;
 }
 

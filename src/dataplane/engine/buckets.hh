@@ -145,7 +145,7 @@ class Buckets {
   }
 
   // When a packet leaves the router's own bucket, or nothing if that is full. The router must be up to date.
-  std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes);
+  std::optional<TickTime> pass_router(NodeId router, RunTime reached, Lump lump);
   // With Fate::kNoLink, `arrival` is when the link's end takes it.
   struct Outcome : Booking {
     bool stays = false;                       // It is not sent, but looks up its route again at `arrival`.
@@ -157,10 +157,10 @@ class Buckets {
     RunTime missed_turn = kNever;
   };
   // Takes it on through one of that router's links.
-  Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);
+  Outcome pass_link(uint32_t link, TickTime enters, Lump lump);
 
   // The same for a link between satellites that has ended, and is sending the rest of its `queue`.
-  Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, uint32_t bytes);
+  Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, Lump lump);
 
   // The next time at which an order may cut a link between satellites.
   RunTime cut_by_order() const { return cut_by_order_; }
@@ -177,6 +177,9 @@ class Buckets {
   // `time`: its router, its link or else kNoSuchLink, and until when.
   void show_busy_after(TickTime time, const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
 
+  double sample_weight() const { return sample_weight_; }
+  // The most that a router's counts have room for.
+  size_t most_hops() const { return most_hops_; }
   // Call it before so many hops.
   void make_room_to_count(size_t hops);
   // Otherwise a router's packets are counted when it is next refreshed.
@@ -204,7 +207,7 @@ class Buckets {
   void refresh_busy_routers();
   void refresh(NodeId router);
   bool may_outlive_far_host(const Link& link, const Limiter& limiter) const;
-  Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, uint32_t bytes);
+  Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump);
   Outcome send_over(const Way& way, RunTime leaves) const;
   bool is_usual(NodeId satellite) const;
   void count(uint32_t router);
@@ -227,6 +230,8 @@ class Buckets {
   HostId host_;
   bool may_outlive_a_host_, runs_all_;
   unsigned worker_;
+  double sample_weight_;
+  size_t most_hops_ = RouterState::kMostPackets / static_cast<size_t>(std::ceil(sample_weight_));
   BucketStore& store_;
   EpochCursor& cursor_;
   RouterState* routers_;

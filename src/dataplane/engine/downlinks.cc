@@ -170,7 +170,8 @@ void Downlinks::book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime
       states[at] = std::bit_cast<int64_t>(&links_.state(index_of(packets[at].packet.to()) - routers));
   }
   const PlainDownlinks plain{deliveries_, links_.quick_until(epoch),
-                             std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until())};
+                             std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until()),
+                             setup_.demand.sample_weight()};
   // Where groups keep failing, as in an outage, they are tried less often.
   for (size_t at = 0, singly = 0; at < packets.size(); at += singly) {
     const size_t booked = plain.book(packets.subspan(at), states + at);

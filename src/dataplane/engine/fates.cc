@@ -4,8 +4,9 @@ namespace skein {
 
 void Fates::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
   RouterCounts& counts = router_counts_[index_of(packet.course.node())];
-  if (fate == Fate::kNoLink) counts.no_link.add(1);
-  if (fate == Fate::kQueueFull && detail != Detail::kEmulator) counts.queue_full.add(1);
+  const uint32_t packets = demand_.sample_weight() == 1 ? 1 : lump_of(packet, time).packets;
+  if (fate == Fate::kNoLink) counts.no_link.add(packets);
+  if (fate == Fate::kQueueFull && detail != Detail::kEmulator) counts.queue_full.add(packets);
   if (detail == Detail::kLoop) ++totals.synthetic_looped;
   if (detail == Detail::kDeadNextHop) ++totals.synthetic_dead_next_hop;
   if (detail == Detail::kEmulator) ++totals.emulator_drops;

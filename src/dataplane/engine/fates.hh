@@ -7,6 +7,7 @@
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/exchange/exchange.hh"
 #include "dataplane/packet/buffer_pool.hh"
+#include "model/bucket/lump.hh"
 #include "model/traffic/demand.hh"
 #include "record/run_records.hh"
 
@@ -30,6 +31,8 @@ class Fates {
   // Empty if the pool has run out; the packet has then been counted as dropped.
   [[gnu::always_inline]] std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes,
                                                      Course course) {
+    if (demand_.has_whole_beside_sample() && !demand_.is_sampled(identity.flow)) [[unlikely]]
+      course.mark_oversize();
     if (buffers_.make_ready()) [[likely]] {
       BufferCache::Run buffers{buffers_};
       const uint32_t buffer = buffers.take(identity);
@@ -39,6 +42,9 @@ class Fates {
     ++totals.emulator_drops;
     count_end(identity, Fate::kQueueFull, identity.born, course.hops());
     return std::nullopt;
+  }
+  std::optional<Packet> admit(const Identity& identity, NodeId to, Course course) {
+    return admit(identity, to, demand_.packet_bytes(identity), course);
   }
   // For a caller that admits many at once.
   BufferCache& buffers() { return buffers_; }
@@ -50,10 +56,19 @@ class Fates {
   // Packets that the Border has passed on, or that were set aside.
   void count_entries(size_t count) { entries_ += count; }
 
-  uint32_t bytes_of(const Packet& packet) const {
-    if (packet.plain_bytes() != 0 || packet.is_real()) [[likely]]
-      return packet.plain_bytes();
-    return demand_.packet_bytes(pool_[packet.buffer()]);
+  // What it takes of a bucket that it reaches at `time`.
+  Lump lump_of(const Packet& packet, RunTime time) const {
+    const double weight = demand_.sample_weight();
+    if (const uint32_t bytes = packet.plain_bytes(); bytes != 0 || packet.is_real()) [[likely]]
+      return weight == 1 || packet.is_real() || packet.course.is_oversize() ? bytes
+                                                                            : Lump{bytes, weight, time};
+    const Identity& identity = pool_[packet.buffer()];
+    return {demand_.packet_bytes(identity), demand_.is_sampled(identity.flow) ? weight : 1, time};
+  }
+  uint32_t bytes_of(const Packet& packet) const { return lump_of(packet, {}).bytes; }
+  uint32_t own_bytes_of(const Packet& packet) const {
+    const Lump lump = lump_of(packet, {});
+    return lump.bytes - lump.others_bytes;
   }
 
   // What some delivered packets add to the totals.

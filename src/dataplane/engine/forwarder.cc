@@ -79,7 +79,7 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
 }
 
 [[gnu::always_inline]] inline void Forwarder::end_at_gateway(Packet packet, RunTime arrival) {
-  my_.buckets.counts_of(packet.course.node()).count_one(my_.fates.bytes_of(packet));
+  my_.buckets.counts_of(packet.course.node()).count_one(my_.fates.lump_of(packet, arrival));
   my_.deliveries.add(std::move(packet), arrival);
 }
 
@@ -178,11 +178,12 @@ bool Forwarder::ends_here(Packet& packet, RunTime reached) {
 std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
   const NodeId node = packet.course.node();
   const uint8_t port = port_for(packet);
-  const uint32_t bytes = my_.fates.bytes_of(packet), link = slot_->first_link[index_of(node)] + port;
+  const Lump lump = my_.fates.lump_of(packet, reached);
+  const uint32_t link = slot_->first_link[index_of(node)] + port;
   const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
   const std::optional<TickTime> enters =
-      watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet), waited.value_or(Nanos{0}))
-             : my_.buckets.pass_router(node, reached, bytes);
+      watch_ ? watch_->pass_router(node, reached, lump, entry_of(packet), waited.value_or(Nanos{0}))
+             : my_.buckets.pass_router(node, reached, lump);
   if (RealPacket* const real = enters ? in_front(packet) : nullptr)
     my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited));
   if (!enters) {
@@ -215,13 +216,13 @@ void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTim
 void Forwarder::into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
                                 Nanos waited) {
   const Link link{packet.course.node(), to};
-  const uint32_t bytes = my_.fates.bytes_of(packet);
+  const Lump lump = my_.fates.lump_of(packet, reached);
   const Buckets::Outcome booking =
-      watch_ ? watch_->pass_ended_link(link, queue, reached, now, bytes, entry_of(packet), waited)
-             : my_.buckets.pass_ended_link(link, queue, now, bytes);
+      watch_ ? watch_->pass_ended_link(link, queue, reached, now, lump, entry_of(packet), waited)
+             : my_.buckets.pass_ended_link(link, queue, now, lump);
   TimedHop hop{std::move(packet), to, epoch_->id, reached, from_ticks(now), booking};
   if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(queue.busy_until, now));
-  if (meter_) meter_->between(*slot_, link.from, to).pass(bytes);
+  if (meter_) meter_->between(*slot_, link.from, to).pass(lump);
   hold_or_cross(std::move(hop));
 }
 
@@ -248,16 +249,16 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
 
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
                           std::optional<Nanos> waited) {
-  const uint32_t bytes = my_.fates.bytes_of(packet);
+  const Lump lump = my_.fates.lump_of(packet, reached);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
   const Buckets::Outcome booking =
-      watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet), waited.value_or(Nanos{0}))
-             : my_.buckets.pass_link(link, enters, bytes);
+      watch_ ? watch_->pass_link(link, reached, enters, lump, entry_of(packet), waited.value_or(Nanos{0}))
+             : my_.buckets.pass_link(link, enters, lump);
   TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
   if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(busy_until, enters));
   if (RealPacket* const real = in_front(hop.packet))
     my_.desk->after_link(*real, link, enters, wait_behind(busy_until, enters, waited));
-  if (meter_ && !booking.stays) meter_->links()[link].pass(bytes);
+  if (meter_ && !booking.stays) meter_->links()[link].pass(lump);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // One that stays is released here twice for one hop, or for none if it was born here.
   if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(hop.packet, reached);
@@ -303,7 +304,7 @@ void Forwarder::hold_or_cross(TimedHop hop) {
 }
 
 void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
-  if (meter_) meter_->between(*slot_, packet.course.node(), bucket_to).drop(my_.fates.bytes_of(packet));
+  if (meter_) meter_->between(*slot_, packet.course.node(), bucket_to).drop(my_.fates.lump_of(packet, time));
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;
@@ -326,7 +327,7 @@ void Forwarder::cross(TimedHop hop) {
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
   if (hop.booking.stays) {
-    count_return(packet);
+    count_return(packet, hop.reached);
     if (hop.booking.missed_turn == kNever) return send_on(arrival);
     const RunTime again = time_to_pass_on(my_.setup.network, *my_.cursor.at(arrival).slot,
                                           packet.course.node(), to, hop.booking.missed_turn);

@@ -84,8 +84,8 @@ class Forwarder final : CarefulHops, RouterQueueExits {
                        Nanos waited) override;
   void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
-  void count_return(const Packet& packet) override {
-    counts_for(packet, packet.course.node()).count_return(my_.fates.bytes_of(packet));
+  void count_return(const Packet& packet, RunTime reached) override {
+    counts_for(packet, packet.course.node()).count_return(my_.fates.lump_of(packet, reached));
   }
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);

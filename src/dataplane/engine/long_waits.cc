@@ -44,8 +44,8 @@ bool LongWaits::has_any(const LongQueues& queues) const {
 void LongWaits::send_on(const LongQueue::Entry& entry, Direction direction) {
   const Passenger& it = entry.passenger;
   const Identity identity{it.born, it.flow, it.word};
-  std::optional<Packet> packet = my_.fates.admit(identity, it.to, entry.bytes,
-                                                 {entry.route.satellite, RouteTable::kUnreachable, it.hops});
+  std::optional<Packet> packet =
+      my_.fates.admit(identity, it.to, {entry.route.satellite, RouteTable::kUnreachable, it.hops});
   if (!packet) return;
   const bool is_up = direction == Direction::kUp;
   if (const Fate fate = entry.booking.fate; fate != Fate::kDelivered) {

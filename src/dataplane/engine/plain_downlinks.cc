@@ -28,7 +28,9 @@ size_t book_plain_downlinks(const PlainDownlinks& window, std::span<TimedPacket>
   const auto leaves_by = hn::Set(d, window.leaves_before.time_since_epoch().count() - 1);
   const auto lands_by = hn::Set(d, to_ns(window.lands_by));
   // The time for a packet is otherwise too long for whole_product().
-  const auto slowest = hn::Set(d, std::bit_cast<int64_t>(kWhole / (Packet::kMaxPlainBytes + 1)));
+  const auto slowest =
+      hn::Set(d, std::bit_cast<int64_t>(kWhole / (Packet::kMaxPlainBytes + 1) / window.weight));
+  const bool has_lumps = window.weight != 1;
   Deliveries& deliveries = window.deliveries;
 
   TimedPacket* group = packets.data();
@@ -49,7 +51,13 @@ size_t book_plain_downlinks(const PlainDownlinks& window, std::span<TimedPacket>
     load_pairs<kLimiterAt>(d, states.data(), ticks_per_byte, queue);
     load_pairs<kLimiterAt + 16>(d, states.data(), burst, until);
     load_pairs<offsetof(State, delay_ns)>(d, states.data(), delay, rest);
-    const auto bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes));
+    auto bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes));
+    if (has_lumps) {
+      if (std::any_of(group, group + kLanes,
+                      [](const TimedPacket& it) { return it.packet.course.is_oversize(); }))
+        break;
+      bytes = whole_product(d, hn::Set(d, std::bit_cast<int64_t>(window.weight)), as_double(d, bytes));
+    }
     const auto enters = hn::ShiftLeft<kTickShift>(time);
     const auto room = hn::Sub(hn::Add(queue, enters), busy_until);
     busy_until = hn::Add(hn::Max(busy_until, hn::Sub(enters, burst)),

@@ -20,6 +20,7 @@ struct PlainDownlinks {
   Deliveries& deliveries;
   TickTime leaves_before;
   RunTime lands_by;
+  double weight = 1;  // Of a sampled packet.
 };
 
 }  // namespace skein

@@ -23,6 +23,15 @@ using Terms = PlainHops::Terms;
 constexpr int64_t kNoPlainHops = LinkState::kNoPlainHops.time_since_epoch().count();
 static_assert(kGroup <= PlainHops::kMostLanes);
 
+// The loop is compiled for each, and each includes those before it.
+enum class Extras : uint8_t { kNone, kLinkBursts, kLumps };
+
+HWY_INLINE Lump lump_at(const Loop& loop, size_t place) {
+  const Packet& packet = loop.due[place];
+  if (loop.weight == 1) return packet.plain_bytes();
+  return {packet.plain_bytes(), loop.weight, loop.window_start + Nanos{packet.course.offset_ns()}};
+}
+
 // The first stage, for the block that starts with loop.due[first]. Places past the last packet get no route,
 // whose link any worker may read.
 HWY_INLINE void find_in_table(Loop& loop, size_t first, Addresses& block) {
@@ -74,7 +83,7 @@ HWY_INLINE void fetch_link(const Loop& loop, Addresses& block, size_t place, siz
 
 // The third stage: all that the hops from `place` on need, and no earlier packet changes. Returns a bit for
 // each that is not plain.
-template <bool kLinksBurst>
+template <Extras kExtras>
 HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place, const Packet* due,
                                hn::Vec<Wide> window_start, hn::Vec<Wide> satellites,
                                hn::Vec<Wide> satellite_ticks_per_byte) {
@@ -89,15 +98,26 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   load_packets(d, due + place, course, cargo);
   load_pairs<offsetof(LinkState, ticks_per_byte)>(d, links.data(), ticks_per_byte, longest_wait);
   load_pairs<offsetof(LinkState, until)>(d, links.data(), until, far_end);
-  if constexpr (kLinksBurst) {
+  if constexpr (kExtras != Extras::kNone)
     load_pairs<offsetof(LinkState, burst)>(d, links.data(), burst, unused);
-    keep(burst, terms.burst);
-  }
-  const V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes)), size = as_double(d, bytes);
+  V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes)), packets = hn::Set(d, RouterState::kOnePacket);
   const auto is_satellite = hn::Lt(bits<0, Course::kIndexBits>(d, course), satellites);
-  keep(hn::ShiftLeft<kTickShift>(hn::Add(window_start, shift_right<Course::kOffsetAt>(d, course))),
-       terms.reached);
-  keep(hn::Add(bytes, hn::Set(d, RouterState::kOnePacket)), terms.counts);
+  const V reached = hn::Add(window_start, shift_right<Course::kOffsetAt>(d, course));
+  if constexpr (kExtras == Extras::kLumps) {
+    const V own = bytes;
+    bytes = whole_product(d, hn::Set(d, std::bit_cast<int64_t>(loop.weight)), as_double(d, own));
+    packets = hn::ShiftLeft<std::countr_zero(RouterState::kOnePacket)>(shift_right<Lump::kFractionBits>(
+        d, hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached))));
+    const V others = as_double(d, hn::Sub(bytes, own)), on_link = whole_product(d, ticks_per_byte, others);
+    keep(hn::IfThenElseZero(is_satellite, whole_product(d, satellite_ticks_per_byte, others)),
+         terms.others_in_router);
+    keep(on_link, terms.others_on_link);
+    burst = hn::Add(burst, on_link);
+  }
+  if constexpr (kExtras != Extras::kNone) keep(burst, terms.burst);
+  const V size = as_double(d, bytes);
+  keep(hn::ShiftLeft<kTickShift>(reached), terms.reached);
+  keep(hn::Add(bytes, packets), terms.counts);
   keep(hn::IfThenElseZero(is_satellite, whole_product(d, satellite_ticks_per_byte, size)), terms.in_router);
   keep(whole_product(d, ticks_per_byte, size), terms.on_link);
   keep(longest_wait, terms.longest_wait);
@@ -121,7 +141,7 @@ HWY_INLINE uint64_t find_twins(const Addresses& block, size_t place) {
 }
 
 // Does the second stage for the next block too. Returns a bit for each packet that keeps its group apart.
-template <bool kLinksBurst>
+template <Extras kExtras>
 HWY_NOINLINE uint64_t prepare_block(Loop& loop, const Addresses& block, Addresses& next) {
   const Wide d;
   const Packet* const due = loop.due.data();
@@ -131,7 +151,7 @@ HWY_NOINLINE uint64_t prepare_block(Loop& loop, const Addresses& block, Addresse
   for (size_t place = 0; place < kBlock; place += kWide) {
 #pragma GCC unroll 8
     for (size_t lane = 0; lane < kWide; ++lane) fetch_link(loop, next, place + lane, lane % kGroup);
-    apart |= (find_terms<kLinksBurst>(loop, block, place, due, window_start, satellites, ticks_per_byte) |
+    apart |= (find_terms<kExtras>(loop, block, place, due, window_start, satellites, ticks_per_byte) |
               find_twins(block, place))
              << place;
   }
@@ -140,7 +160,7 @@ HWY_NOINLINE uint64_t prepare_block(Loop& loop, const Addresses& block, Addresse
 
 // The last stage: Limiter::is_full() and charge() for a group's routers and links. Few of its steps wait for
 // each other, so several groups are under way at once. False, with nothing changed, if any needs care.
-template <bool kLinksBurst>
+template <Extras kExtras>
 HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, hn::Vec<Group> router_wait,
                              hn::Vec<Group> router_burst) {
   using V = hn::Vec<Group>;
@@ -163,12 +183,14 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   // Each of these turns negative if there is trouble.
   const V reached = term(terms.reached);
   const V router_room = hn::Sub(hn::Add(reached, router_wait), router_busy);
+  if constexpr (kExtras == Extras::kLumps) router_burst = hn::Add(router_burst, term(terms.others_in_router));
   router_busy = hn::Add(hn::Max(router_busy, hn::Sub(reached, router_burst)), term(terms.in_router));
   const V enters = hn::Max(reached, router_busy);
   const V link_room = hn::Sub(hn::Add(enters, term(terms.longest_wait)), link_busy);
-  link_busy = hn::Add(hn::Max(link_busy, kLinksBurst ? hn::Sub(enters, term(terms.burst)) : enters),
-                      term(terms.on_link));
-  const V passed = kLinksBurst ? hn::Max(enters, link_busy) : link_busy;
+  link_busy =
+      hn::Add(hn::Max(link_busy, kExtras != Extras::kNone ? hn::Sub(enters, term(terms.burst)) : enters),
+              term(terms.on_link));
+  const V passed = kExtras != Extras::kNone ? hn::Max(enters, link_busy) : link_busy;
   if (is_any_negative(d, hn::Or(hn::Or3(router_room, link_room, counts), hn::Sub(term(terms.until), passed))))
       [[unlikely]]
     return false;
@@ -199,7 +221,7 @@ HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
   const Packet& packet = loop.due[place];
   if (const PlainHops::Tallies& tallies = loop.tallies; tallies.links != nullptr) {
     (link != nullptr ? tallies.of(link) : tallies.satellites[index_of(packet.course.node())])
-        .drop(packet.plain_bytes());
+        .drop(lump_at(loop, place));
   }
   end_in(loop.leavers.refused, loop, place);
 }
@@ -214,9 +236,11 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   const TickTime reached{Ticks{terms.reached[place]}};
   const TickTime link_busy{Ticks{link.queue.busy_until.time_since_epoch().count() & stays}};
   const TickTime router_busy =
-      std::max(router.busy_until, reached - loop.satellite.burst) + Ticks{terms.in_router[place]};
+      std::max(router.busy_until, reached - loop.satellite.burst - Ticks{terms.others_in_router[place]}) +
+      Ticks{terms.in_router[place]};
   const TickTime enters = std::max(reached, router_busy);
-  const TickTime now_busy = std::max(link_busy, enters - link.burst) + Ticks{terms.on_link[place]};
+  const TickTime now_busy = std::max(link_busy, enters - link.burst - Ticks{terms.others_on_link[place]}) +
+                            Ticks{terms.on_link[place]};
   const TickTime passed = std::max(enters, now_busy);
   const TickTime until{Ticks{terms.until[place]}};
   if (!loop.due[place].course.is_plain() || router.needs_care()) return false;
@@ -266,19 +290,19 @@ HWY_INLINE void hop_one_by_one(Loop& loop, const Addresses& block, size_t first,
 }
 
 // It also fetches the routes of the block after the next, and the packets at `coming`.
-template <bool kLinksBurst>
+template <Extras kExtras>
 HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Addresses& next,
                             const Addresses& last, const Packet* coming) {
   constexpr uint64_t kGroupBits = (1 << kGroup) - 1;
   const auto router_wait = hn::Set(Group{}, loop.satellite.queue.count()),
              router_burst = hn::Set(Group{}, loop.satellite.burst.count());
-  uint64_t apart = prepare_block<kLinksBurst>(loop, block, next);
+  uint64_t apart = prepare_block<kExtras>(loop, block, next);
   size_t place = 0;
   for (; place + kGroup <= count; place += kGroup, apart >>= kGroup) {
     for (size_t lane = 0; lane < kGroup; ++lane) fetch_route(last, place + lane);
     __builtin_prefetch(coming + place, 0, 2);
-    if ((apart & kGroupBits) != 0 ||
-        !hop_together<kLinksBurst>(loop, block, place, router_wait, router_burst)) [[unlikely]]
+    if ((apart & kGroupBits) != 0 || !hop_together<kExtras>(loop, block, place, router_wait, router_burst))
+        [[unlikely]]
       hop_one_by_one(loop, block, place, place + kGroup);
   }
   for (; place < count; ++place) hop_one_by_one(loop, block, place, place + 1);
@@ -292,7 +316,7 @@ HWY_NOINLINE void count_block(const Loop& loop, size_t count, const Addresses& b
     on_links |= uint64_t{std::bit_cast<FarEnd>(loop.far_ends[place]).exit() <= Exit::kGateway} << place;
   for (; on_links != 0; on_links &= on_links - 1) {
     const uint64_t place = hwy::Num0BitsBelowLS1Bit_Nonzero64(on_links);
-    tallies.of(at_address<LinkState>(block.link[place])).pass(loop.due[place].plain_bytes());
+    tallies.of(at_address<LinkState>(block.link[place])).pass(lump_at(loop, place));
   }
 }
 
@@ -381,7 +405,9 @@ void run_blocks(Loop& loop) {
   for (size_t place = 0; place < first_count; ++place) fetch_route(*block, place);
   for (size_t place = 0; place < first_count; ++place) fetch_route(*next, place);
   for (size_t place = 0; place < kBlock; ++place) fetch_link(loop, *block, place, place % kGroup);
-  const auto hop = loop.has_bursts ? hop_block<true> : hop_block<false>;
+  const auto hop = loop.weight != 1  ? hop_block<Extras::kLumps>
+                   : loop.has_bursts ? hop_block<Extras::kLinkBursts>
+                                     : hop_block<Extras::kNone>;
   for (size_t number = 0; !loop.due.empty(); ++number) {
     const size_t count = std::min(kBlock, loop.due.size());
     find_routes(loop, 2 * kBlock, *last);
@@ -410,6 +436,7 @@ PlainHops::PlainHops(uint32_t satellites, Buckets& buckets, TimingWheel& arrival
   loop_.routers = buckets.routers();
   loop_.satellite = buckets.plain_satellite();
   loop_.satellites = satellites;
+  loop_.weight = buckets.sample_weight();
   for (size_t lane = 0; lane < kMostLanes; ++lane) {
     for (uint8_t port = 0; port < RouteTable::kHere; ++port) {
       loop_.port_mask[RouteTable::entry_for(port)] = -1;
@@ -437,7 +464,7 @@ void PlainHops::run(std::span<Packet> due, RunTime window_start, const RouteTabl
     for (size_t first = 0; first < packets.size(); first += kBlock) loop_.coming.append() = &packets[first];
   });
   while (!due.empty()) {
-    loop_.due = due.first(std::min<size_t>(due.size(), RouterState::kMostPackets));
+    loop_.due = due.first(std::min(due.size(), buckets_.most_hops()));
     due = due.subspan(loop_.due.size());
     buckets_.make_room_to_count(loop_.due.size());
     HWY_DYNAMIC_DISPATCH(run_blocks)(loop_);

@@ -85,6 +85,8 @@ class PlainHops {
     std::array<int64_t, kBlock> reached{}, in_router{}, on_link{};
     std::array<int64_t, kBlock> longest_wait{}, until{}, burst{};  // Of its link.
     std::array<int64_t, kBlock> counts{};                          // What it adds to its router's.
+    // The time for Lump::others_bytes, which is 0 without a sample. `burst` includes the link's.
+    std::array<int64_t, kBlock> others_in_router{}, others_on_link{};
   };
 
   // The state of the loop, which is compiled once for each instruction set.
@@ -97,6 +99,7 @@ class PlainHops {
     Limiter satellite;
     uint32_t satellites = 0;
     bool has_bursts = false;
+    double weight = 1;  // Of every plain packet.
     Tallies tallies;
     Losses losses;
     std::span<Packet> due;  // From the present block on.

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <cstdint>
 
+#include "model/bucket/lump.hh"
+
 namespace skein {
 
 // A count that one thread adds to, and any may read.
@@ -18,8 +20,8 @@ class Counter {
 // What one worker has seen of one router.
 struct RouterCounts {
   // For a packet that its bucket does not count, such as one that leaves the sky at this gateway.
-  void count_one(uint32_t size) { packets.add(1), bytes.add(size); }
-  void count_return(uint32_t size) { returned_packets.add(1), returned_bytes.add(size); }
+  void count_one(Lump lump) { packets.add(lump.packets), bytes.add(lump.bytes); }
+  void count_return(Lump lump) { returned_packets.add(lump.packets), returned_bytes.add(lump.bytes); }
 
   Counter packets, bytes, queue_full, no_link;
   Counter returned_packets, returned_bytes;  // Among the first two, those that then came to it again.

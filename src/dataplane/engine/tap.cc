@@ -44,8 +44,8 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
   for (const Packet* const packet : std::span{near_.data(), end}) {
     Identity& identity = keys_.buffers[packet->buffer()];
     if (identity.is_copied()) continue;
-    page_->copies.push_back(
-        {identity, packet->course, packet->to(), static_cast<uint16_t>(fates_.bytes_of(*packet)), window});
+    page_->copies.push_back({identity, packet->course, packet->to(),
+                             static_cast<uint16_t>(fates_.own_bytes_of(*packet)), window});
     identity.note_copy();
   }
 }

@@ -113,9 +113,11 @@ bool RateSchedule::overflows(TickTime busy_until, TickTime arrival, double more_
   return limiter.is_full(busy_until + limiter.time_for(more_bytes), arrival);
 }
 
-std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arrival, double bytes) {
+std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arrival, double bytes,
+                                             double others_bytes) {
   TickTime from = began_ = start_for(busy_until, arrival);
   Stage stage = stage_at(from);
+  if (others_bytes > 0) from = std::max(busy_until, from - stage.time_for(others_bytes));
   double left = bytes;
   unsent_ = 0;
   const TickTime must_leave_by = sends_what_it_begins_ ? Limiter::kForever : deadline_;

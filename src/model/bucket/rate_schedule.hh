@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "model/bucket/limiter.hh"
+#include "model/bucket/lump.hh"
 
 namespace skein {
 
@@ -50,7 +51,9 @@ class RateSchedule {
   bool overflows(TickTime busy_until, TickTime arrival, double more_bytes = 0);
   // Charges for a packet, and returns when it leaves. One that a pause would hold past the deadline is given
   // up as that pause begins: see unsent(). It costs nothing if the link has not started on it by then.
-  std::optional<TickTime> charge(TickTime& busy_until, TickTime arrival, double bytes);
+  // See Lump for `others_bytes`.
+  std::optional<TickTime> charge(TickTime& busy_until, TickTime arrival, double bytes,
+                                 double others_bytes = 0);
   // When the link starts on a packet. With tokens that is before it came: as long as it took to earn them.
   TickTime start_for(TickTime busy_until, TickTime arrival);
   // Whether that can differ from what Limiter::charge() takes it to be, for any packet of the present stage.
@@ -67,10 +70,9 @@ class RateSchedule {
   // See Rule::kBegunIsSent.
   bool sends_what_it_begins() const { return sends_what_it_begins_; }
   // Both: when a packet leaves, or nothing if it is dropped.
-  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
-                               double more_bytes = 0) {
+  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, Lump lump, double more_bytes = 0) {
     if (is_full(busy_until, arrival, more_bytes)) return std::nullopt;
-    return charge(busy_until, arrival, bytes);
+    return charge(busy_until, arrival, lump.bytes, lump.others_bytes);
   }
   // For a packet that joined before now, and has so many bytes left. Nothing if it would now wait too long.
   std::optional<TickTime> charge_again(TickTime& busy_until, TickTime joined, double bytes, bool has_begun);

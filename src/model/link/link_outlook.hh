@@ -32,9 +32,8 @@ class LinkOutlook : public RateSchedule {
   }
 
   // When a packet leaves, or nothing if it is dropped. That is for good, so changes must wait for it.
-  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
-                               double more_bytes = 0) {
-    const std::optional<TickTime> leaves = RateSchedule::pass(busy_until, arrival, bytes, more_bytes);
+  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, Lump lump, double more_bytes = 0) {
+    const std::optional<TickTime> leaves = RateSchedule::pass(busy_until, arrival, lump, more_bytes);
     if (leaves) cursor_.note_departure(*leaves);
     return leaves;
   }

@@ -23,6 +23,8 @@ class Course {
   // While in the release area: its time, from the start of its window.
   constexpr uint32_t offset_ns() const { return word_ >> kOffsetAt; }
   constexpr bool is_real() const { return (word_ & kReal) != 0; }
+  // Beside a sample, a synthetic packet that stands only for itself counts as such.
+  constexpr bool is_oversize() const { return (word_ & kOversize) != 0; }
   // Synthetic, of an ordinary size and short of kMaxHops. Hops are stored plus one, so that this is one test.
   constexpr bool is_plain() const { return (word_ & kNotPlain) == 0; }
 

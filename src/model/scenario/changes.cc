@@ -11,6 +11,7 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/load.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/sample.hh"
 
 namespace skein {
 namespace {
@@ -218,7 +219,7 @@ void read_changes(Reading& reading) {
 }
 
 struct ChangeReader::Context {
-  explicit Context(const Scenario& scenario) : horizon(scenario) {}
+  explicit Context(const Scenario& scenario) : horizon(scenario), lump_rules(scenario) {}
 
   toml::table nothing;
   Section top{nothing, "", {}};
@@ -226,6 +227,7 @@ struct ChangeReader::Context {
   Inputs inputs{no_files};
   Reading reading{top, inputs};
   QueueHorizon horizon;
+  LumpRules lump_rules;
   std::map<std::vector<std::string>, std::vector<Event>> written;  // By subject.
 };
 
@@ -268,6 +270,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
       section.refuse(key, "times count from the run's start, not from now; leave out the +");
   }
   Entry entry = read_change(context_->reading, section);
+  context_->lump_rules.least_with(entry.events.front()).require(context_->reading.scenario.background.sample);
   const bool has_length = section.has("for") || section.has("at");
   entry.keeps_length &= has_length;
   Event written = entry.events.front();

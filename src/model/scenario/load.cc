@@ -13,6 +13,7 @@
 #include "model/scenario/read_lead.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/sample.hh"
 #include "model/scenario/undone_settings.hh"
 
 namespace skein {
@@ -110,9 +111,9 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   reading.scenario.waivers = waivers_of(reading.scenario.format);
   migrate_defaults(table, reading.scenario.format);
   read_run(top, reading.scenario, file);
-  for (const auto step :
-       {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps, read_traffic,
-        size_least_queues, read_background, read_events, read_route_tables, read_changes, read_routing})
+  for (const auto step : {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps,
+                          read_traffic, size_least_queues, read_background, prepare_sample, read_events,
+                          read_route_tables, read_changes, read_routing})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   check_lead(reading);

@@ -9,6 +9,7 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/rain.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/sample.hh"
 
 namespace skein {
 namespace {
@@ -65,7 +66,7 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       satellite_(scenario.satellite),
       isl_(scenario.isl),
       gateway_(scenario.gateway),
-      packet_bytes_(largest_packet_bytes(scenario)),
+      packet_bytes_(largest_lump_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround ||
                          scenario.handover.policy == HandoverSettings::Policy::kCapacity),
       chooses_by_capacity_(scenario.handover.policy == HandoverSettings::Policy::kCapacity),

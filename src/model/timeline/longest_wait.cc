@@ -6,6 +6,7 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/queue_horizon.hh"
 #include "model/scenario/rain.hh"
+#include "model/scenario/sample.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -92,7 +93,7 @@ struct Waits {
 Waits longest_waits(const Network& network, std::span<const Event> changes = {}) {
   const Scenario& scenario = network.scenario();
   BucketEvents all = bucket_events(network, changes);
-  const double packet_bytes = largest_packet_bytes(scenario);
+  const double packet_bytes = largest_lump_bytes(scenario);
   Waits waits{.at_satellite_s = longest_wait_s(scenario.satellite, 1, packet_bytes, all.of_satellites)};
   const auto include = [&](const BucketSpec& bucket, const Reach& reach, const Events& events, bool reads_sky,
                            Nanos pause = {}) {

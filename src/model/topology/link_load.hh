@@ -4,6 +4,7 @@
 
 #include "base/ids.hh"
 #include "base/time.hh"
+#include "model/bucket/lump.hh"
 #include "model/topology/forks.hh"
 
 namespace skein {
@@ -12,8 +13,8 @@ namespace skein {
 struct LinkTally {
   uint64_t packets = 0, bytes = 0, drops = 0, dropped_bytes = 0;
 
-  void pass(uint64_t size) { ++packets, bytes += size; }
-  void drop(uint64_t size) { ++drops, dropped_bytes += size; }
+  void pass(Lump lump) { packets += lump.packets, bytes += lump.bytes; }
+  void drop(Lump lump) { drops += lump.packets, dropped_bytes += lump.bytes; }
   bool is_empty() const { return bytes == 0 && drops == 0; }
   bool operator==(const LinkTally&) const = default;
 };

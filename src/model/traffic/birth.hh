@@ -38,6 +38,7 @@ class Birth {
         course_(pattern.course_) {}
 
   void set_bytes(uint32_t bytes) { course_.set_offset_ns(bytes); }
+  void mark_whole() { course_.mark_oversize(); }
   // One of these four at most, each for its Kind.
   void set_delay(Nanos delay) {
     const auto ns = static_cast<uint64_t>(delay.count());

@@ -95,6 +95,7 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
                                           [](uint64_t birth) { return Drawn{birth}; });
 
   const std::span<const Drawn> booked{in_order, end};
+  const double* const weights = demand_.sample_weight() == 1 ? nullptr : demand_.weights();
   with_sizes(task, booked, [&](auto sizes) {
     const auto drawn_at = [=](size_t at) { return index_of(in_order[at]); };
     const auto born = [=, start = task.block_start](size_t at) {
@@ -106,7 +107,9 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
         [=, &uplinks, count = booked.size()](size_t at) {
           constexpr size_t kAhead = 8;  // A task's links do not all fit in the first level of the cache.
           if (at + kAhead < count) uplinks.prefetch(sender(at + kAhead)->terminal);
-          return AccessLinks::Entrant{sender(at)->terminal, sizes.of(sender(at)->pattern, at), born(at)};
+          uint32_t bytes = sizes.of(sender(at)->pattern, at);
+          if (weights != nullptr) bytes = lump_bytes(bytes, weights[sender(at)->entry]);
+          return AccessLinks::Entrant{sender(at)->terminal, bytes, born(at)};
         },
         [=](size_t at) {
           const Birth& pattern = sender(at)->pattern;

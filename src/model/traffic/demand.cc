@@ -23,10 +23,12 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
   if (traffic.users) return room.first(0);
   TrafficDraws draws{network, entry};
   const std::vector<uint32_t>& owners = draws.owners;
-  const double packets_per_share = traffic.rate_bps / (8 * mean_packet_bytes(traffic)) / draws.all_shares;
+  const double packets_per_share =
+      traffic.rate_bps / (8 * mean_lump_bytes(network.scenario(), traffic)) / draws.all_shares;
 
   constexpr double kMostPacketsPerS = 1e9;
   const double peak_over_mean = OnOff::of(traffic.on, traffic.off).peak_over_mean;
+  const double weight = weight_of(network.scenario(), traffic);
 
   size_t count = 0;
   for (size_t at = 0; at < owners.size(); ++at) {
@@ -41,7 +43,7 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
           fmt::format("traffic entry {}: {} has nobody to send to; add a gateway or a second terminal",
                       entry + 1, network.name(flow.from)));
     }
-    if (const double peak = flow.packets_per_s * peak_over_mean; peak > kMostPacketsPerS) {
+    if (const double peak = flow.packets_per_s * peak_over_mean * weight; peak > kMostPacketsPerS) {
       throw InputError(
           fmt::format("traffic entry {}: the flow of {} would send {:.3g} packets a second while it is on, "
                       "and the most is "
@@ -139,7 +141,9 @@ Demand::Demand(const Network& network)
   for (const Traffic& traffic : entries_) {
     only_sizes_.push_back(traffic.sizes.size() == 1 ? static_cast<uint16_t>(traffic.sizes.front().bytes) : 0);
     has_mixed_sizes_ |= traffic.sizes.size() > 1;
+    sample_weight_ = std::max(sample_weight_, weights_.emplace_back(weight_of(network.scenario(), traffic)));
   }
+  has_whole_beside_sample_ = sample_weight_ != 1 && std::ranges::count(weights_, 1.0) > 0;
   flows_ = draw_all_flows(network);
   const auto is_from_ground = [&](const Flow& flow) { return !network.is_satellite(flow.from); };
   satellites_flows_ = static_cast<uint32_t>(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/random.hh"
+#include "model/scenario/sample.hh"
 #include "model/topology/slot.hh"
 #include "model/topology/traffic_draws.hh"
 #include "model/traffic/connections.hh"
@@ -53,6 +54,14 @@ class Demand {
     return static_cast<uint8_t>(entry.dscp << 2 | (is_of_acks(flow) ? 0 : entry.ecn));
   }
 
+  // How many packets a sampled one stands for. 1 if none is sampled.
+  double sample_weight() const { return sample_weight_; }
+  // The same for each entry.
+  const double* weights() const { return weights_.data(); }
+  bool is_sampled(uint32_t flow) const { return weights_[entry_of(flow)] != 1; }
+  // Whether some entries are sampled and some are not. The latter's packets then take no plain hops.
+  bool has_whole_beside_sample() const { return has_whole_beside_sample_; }
+
   bool has_mixed_sizes() const { return has_mixed_sizes_; }
   // The size of all a flow's packets, or 0 if they differ.
   uint16_t only_size(const Flow& flow) const { return only_sizes_[flow.entry]; }
@@ -97,11 +106,12 @@ class Demand {
   std::span<const Traffic> entries_;
   uint64_t size_key_;
   std::vector<uint16_t> only_sizes_;  // For each entry.
+  std::vector<double> weights_;       // The same.
   std::vector<Flow> flows_, forecast_;
   uint32_t first_gateway_, satellites_flows_ = 0;
   Connections connections_;
-  double packets_per_s_ = 0;
-  bool has_mixed_sizes_ = false;
+  double packets_per_s_ = 0, sample_weight_ = 1;
+  bool has_mixed_sizes_ = false, has_whole_beside_sample_ = false;
 };
 
 // Where a flow's packets go that are born in a slot.

@@ -14,7 +14,7 @@ struct Flow {
   uint16_t entry = 0;  // In Scenario::traffic.
   bool is_of_acks = false;
   uint8_t pop = kNoPop;     // In a forecast: its gateway stands for whichever of this PoP's is best.
-  float packets_per_s = 0;  // The long-run mean. For a connection's, a forecast.
+  float packets_per_s = 0;  // The long-run mean of those that are born. For a connection's, a forecast.
 };
 
 }  // namespace skein

@@ -14,6 +14,7 @@ namespace skein {
 struct OnOff {
   double on_ends_per_s = 0, off_ends_per_s = 0;
   double peak_over_mean = 1;
+  double born_share = 1;  // Of the packets that the flow would send without a sample.
 
   static OnOff of(Nanos on, Nanos off) {
     if (off == Nanos{0}) return {};

@@ -163,6 +163,8 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
         shares_uplink = true;
       }
     }
+    if (demand_.has_whole_beside_sample() && demand_.weights()[flow.entry] == 1) [[unlikely]]
+      sender.pattern.mark_whole();
     const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, start.worker * worker_bins));
     // This is add_here()'s usual case.
     const double until_ns = std::min(std::min(end_ns, stops_ns[flow.entry]), record.piece_end_ns());

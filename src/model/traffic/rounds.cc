@@ -37,7 +37,7 @@ HWY_INLINE void work_out_laws(Lanes& lanes, LawOf&& law_of) {
   for (size_t at = 0, count = in_whole_vectors(lanes.flows); at < count; ++at) {
     const double peak = lanes.law[0][at];
     const auto [first, second, third] =
-        law_of(std::abs(peak), OnOff{lanes.law[1][at], lanes.law[2][at]}, peak < 0);
+        law_of(std::abs(peak), OnOff{lanes.law[1][at], lanes.law[2][at], 1, lanes.born_share[at]}, peak < 0);
     lanes.law[0][at] = first;
     lanes.law[1][at] = second;
     lanes.law[2][at] = third;
@@ -69,7 +69,7 @@ class Mover {
 };
 
 // Keeps the flows that go on, and has `finish` move the results of the others.
-template <typename GoesOn, typename Finish>
+template <bool kAreBursts = false, typename GoesOn, typename Finish>
 HWY_INLINE void close_ranks(Lanes& lanes, GoesOn&& goes_on, Finish&& finish) {
   const size_t count = lanes.flows, width = hn::Lanes(Tag{});
   size_t kept = 0, done = lanes.done;
@@ -84,6 +84,7 @@ HWY_INLINE void close_ranks(Lanes& lanes, GoesOn&& goes_on, Finish&& finish) {
     on.move(lanes.at_ns, lanes.at_ns);
     on.move(lanes.until_ns, lanes.until_ns);
     for (auto& field : lanes.law) on.move(field, field);
+    if constexpr (kAreBursts) on.move(lanes.born_share, lanes.born_share);
     on.move(lanes.counter, lanes.counter);
     on.move(lanes.name, lanes.name);
     kept += hwy::PopCount(stays);
@@ -181,7 +182,7 @@ HWY_FLATTEN size_t run_rounds(Lanes& lanes, double origin_ns, std::vector<uint64
   // A piece has no long gaps.
   work_out_laws(lanes, [](double peak, const OnOff& periods, bool has_pieces) HWY_ATTR {
     const Gaps gaps = Gaps::at_peak(peak, periods);
-    const double within_ns = Bursts::at_peak(peak, periods).gap_ns;
+    const double within_ns = 1e9 / peak;
     return Gaps{has_pieces ? within_ns : gaps.short_ns, gaps.long_ns, has_pieces ? 0 : gaps.long_share};
   });
   return Stepper{lanes, origin_ns, births, kept}.run();
@@ -189,19 +190,22 @@ HWY_FLATTEN size_t run_rounds(Lanes& lanes, double origin_ns, std::vector<uint64
 
 // Here a flow is at its piece's end.
 HWY_FLATTEN void run_skips(Lanes& lanes) {
-  work_out_laws(
-      lanes, [](double peak, const OnOff& periods, bool) HWY_ATTR { return Bursts::at_peak(peak, periods); });
+  work_out_laws(lanes, [](double peak, const OnOff& periods, bool) HWY_ATTR {
+    const Bursts bursts = Bursts::at_peak(peak, periods);
+    return Gaps{bursts.gap_ns, bursts.burst_ns, bursts.pause_ns};  // Any three numbers.
+  });
   lanes.done = 0;
   while (lanes.flows > 0) {
     const size_t count = in_whole_vectors(lanes.flows);
     for (size_t at = 0; at < count; ++at) {
-      const auto bursts = law_at<Bursts>(lanes, at);
+      auto bursts = law_at<Bursts>(lanes, at);
+      bursts.born_share = lanes.born_share[at];
       const Bursts::Piece next = bursts.after({lanes.counter[at], lanes.at_ns[at]});
       lanes.counter[at] = next.counter;
       lanes.at_ns[at] = next.end_ns;
       lanes.first_birth_ns[at] = next.first_birth_ns;
     }
-    close_ranks(
+    close_ranks<true>(
         lanes,
         [&](size_t at) HWY_ATTR {
           return hn::Le(load(lanes.at_ns, at),

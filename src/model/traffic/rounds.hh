@@ -25,6 +25,7 @@ class Rounds {
     // A flow's Gaps, or the three means of its Bursts. Until the first round they are what those follow from:
     // its peak rate, which is negative if it has pieces, and the rates at which its on and off periods end.
     std::array<Field<double>, 3> law;
+    Field<double> born_share;  // Only for Bursts.
     Field<uint64_t> counter, name;
     // Of the flows that are done.
     Field<double> next_ns, piece_end_ns;
@@ -57,6 +58,7 @@ class Rounds {
 
   // For skip_pieces(), with Bursts::Piece::counter of the piece that the flow is in.
   void add_piece(uint64_t name, const FlowRecord& flow, Pace pace, uint64_t counter, double until_ns) {
+    lanes_->born_share[lanes_->flows] = pace.periods.born_share;
     add(name, pace, flow.piece_end_ns(), counter, until_ns);
   }
   // Does Sources::skip_pieces() for each flow.

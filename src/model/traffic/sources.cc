@@ -18,6 +18,8 @@ Sources::Sources(const Scenario& scenario, const Demand& demand)
   for (const Traffic& traffic : scenario.traffic) {
     entries_.push_back({OnOff::of(traffic.on, traffic.off), traffic.start,
                         std::min(traffic.stop, RunTime{scenario.duration})});
+    if (weight_of(scenario, traffic) != 1)
+      entries_.back().periods.born_share = mean_packet_bytes(traffic) / mean_lump_bytes(scenario, traffic);
   }
 }
 

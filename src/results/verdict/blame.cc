@@ -143,7 +143,15 @@ class Inquiry {
                           busy);
     if (kRealCost * totals_.real.offered > totals_.synthetic.offered)
       return how + " Most of the work was real packets: send fewer, or add cores.";
-    return how + " Add cores or hosts.";
+    // A host that is behind takes longer than the run does.
+    const Waits& all = host.waits;
+    const double need = std::max({host.late_waits.busiest_load, Waits::kFullLoad,
+                                  all.busiest_load * share_of(all.span, all.time.time_since_epoch())});
+    constexpr double kEasyLoad = 0.3, kBearableLoad = 0.7;
+    const double present = header_.background.sample;
+    if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
+    return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
+                             std::max(header_.least_sample, present * kEasyLoad / need));
   }
 
   std::string explain(Cause cause, const HostFacts& host, Nanos lateness) const {

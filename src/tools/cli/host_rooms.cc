@@ -17,7 +17,7 @@ bool is_slight(const Scenario& scenario) {
     return false;
   double packets_per_s = 0, terminals = 0;
   for (const Traffic& traffic : scenario.traffic)
-    packets_per_s += traffic.rate_bps / 8 / mean_packet_bytes(traffic);
+    packets_per_s += traffic.rate_bps / 8 / mean_lump_bytes(scenario, traffic);
   for (const TerminalGroup& group : scenario.terminal_groups) terminals += group.count;
   const bool sky_is_slow = scenario.time.dilation <= to_seconds(scenario.handover.slot) &&
                            scenario.time.epoch >= std::chrono::milliseconds{50};

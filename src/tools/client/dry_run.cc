@@ -1,5 +1,7 @@
 #include "tools/client/dry_run.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <thread>
@@ -10,6 +12,7 @@
 #include "base/temporary_folder.hh"
 #include "model/placement/pace.hh"
 #include "model/scenario/load.hh"
+#include "model/traffic/least_sample.hh"
 #include "tools/client/private_cluster.hh"
 #include "tools/client/rehearser.hh"
 #include "tools/client/rooms.hh"
@@ -109,6 +112,16 @@ bool is_worth_timing(const Preview& preview, const RunOptions& options) {
   return free_cores(cores) + kSlightWork >= static_cast<double>(std::min(workers, cores.size()));
 }
 
+// With so many times its synthetic packets: as a sample where one would do that, and else on other links.
+ScenarioBundle with_load(const Preview& preview, const ScenarioBundle& bundle, double factor) {
+  const double present = preview.network.scenario().background.sample, share = present * factor;
+  const bool is_sample = share < 1 && share_for_sample(preview.network, preview.demand) > 0.99 &&
+                         share >= least_sample(preview.network, preview.demand).rounded();
+  Overrides overrides{.scale = is_sample ? 1 : share};
+  if (is_sample || present < 1) overrides.background["sample"] = fmt::to_string(is_sample ? share : 1);
+  return resolve_bundle(bundle, overrides).bundle;
+}
+
 // A light load costs more for each hop, so the limit is timed where it lies.
 void time_the_limit(Preview& preview, const ScenarioBundle& bundle, RunOptions options) {
   constexpr int kMostTries = 3;
@@ -119,7 +132,7 @@ void time_the_limit(Preview& preview, const ScenarioBundle& bundle, RunOptions o
     const double factor = found.value_or(headroom_of(preview));
     if (!has_memory_for(preview, factor)) break;
     const std::optional<double> busy =
-        dry_run(resolve_bundle(bundle, {.scale = factor}).bundle, preview.needs.size(), options, 3s).busy;
+        dry_run(with_load(preview, bundle, factor), preview.needs.size(), options, 3s).busy;
     if (!busy) continue;
     found = factor * most_busy(preview.needs.size()) / *busy;
     if (std::abs(std::log(*found / factor)) < kNear) break;

@@ -92,9 +92,11 @@ struct Bucket {
     return sending_until - time + now.time_for(more_bytes + later_bytes) > now.queue;
   }
 
-  TickTime charge(const Rates& rates, TickTime time, double bytes) {
+  // Of a sampled packet's `bytes`, those of the `others` may have gone while it was idle.
+  TickTime charge(const Rates& rates, TickTime time, double bytes, double others = 0) {
     for (TickTime from = rates(time).start_for(busy_until, time);;) {
       const RateSchedule::Stage stage = rates(std::max(from, time)).or_earlier(from);
+      if (others > 0) from -= std::min(from - busy_until, stage.time_for(std::exchange(others, 0)));
       if (!stage.is_paused) {
         busy_until = from + stage.time_for(bytes);
         if (busy_until <= stage.until) return std::max(time, busy_until);
@@ -104,9 +106,10 @@ struct Bucket {
     }
   }
 
-  std::optional<TickTime> pass(const Rates& rates, TickTime time, double bytes, double more_bytes = 0) {
+  std::optional<TickTime> pass(const Rates& rates, TickTime time, double bytes, double more_bytes = 0,
+                               double others = 0) {
     if (is_full(rates, time, more_bytes)) return std::nullopt;
-    return charge(rates, time, bytes);
+    return charge(rates, time, bytes, others);
   }
 
   // What is left in it at `time`.

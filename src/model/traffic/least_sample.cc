@@ -1,0 +1,169 @@
+#include "model/traffic/least_sample.hh"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "model/scenario/queue_horizon.hh"
+#include "model/traffic/gaps.hh"
+
+// A lump may be as long as a terminal's whole queue. That does no harm while the link is far from full, or
+// far over. In between, lumps overflow a queue that packets would not, and the sky gets less than its load.
+namespace skein {
+namespace {
+
+constexpr double kMostExtraLoss = 0.01;
+
+// Of Poisson arrivals at a queue with so many places: M/M/1/K's loss, which suits other sizes once each
+// place counts twice.
+double overflow(double load, double places) {
+  if (load > 1) return 1 - (1 - overflow(1 / load, places)) / load;
+  auto count = static_cast<uint64_t>(2 * places + 1);
+  if (load > 1 - 1e-9) return 1 / static_cast<double>(count + 1);
+  double power = 1;
+  for (double square = load; count != 0; count /= 2, square *= square) power *= count % 2 != 0 ? square : 1;
+  return (1 - load) * power / (1 - power * load);
+}
+
+// The flows on one direction of a group's links.
+class LinkUse {
+ public:
+  // `rate_bps` is what its link is offered while it is on.
+  void add(double rate_bps, double mean_bps, double usual_bytes) {
+    // Floats are in the order of their bits, of which these keep 32 steps for each doubling.
+    Step& step = steps_[std::bit_cast<uint32_t>(static_cast<float>(rate_bps)) >> 18];
+    step.mean_bps += mean_bps;
+    step.rates += mean_bps * rate_bps;
+    step.sizes += mean_bps * usual_bytes;
+  }
+  void close() {
+    std::erase_if(steps_, [](const Step& step) { return step.mean_bps == 0; });
+  }
+
+  // The share of their bytes that a sample would lose, and the whole load would not.
+  double extra_loss(const LumpRules::TerminalLinks& links, const BucketSpec& bucket, double sample) const {
+    const double lowest = links.settings.reach.rate_at_min_elevation;
+    double lost = 0, all = 0;
+    for (const double fraction : {lowest, (lowest + 1) / 2, 1.0}) {
+      const double rate_bps = bucket.rate_bps * fraction, room = bytes_in_queue(bucket.queue, rate_bps);
+      for (const Step& step : steps_) {
+        const double load = step.rates / step.mean_bps / rate_bps, bytes = step.sizes / step.mean_bps;
+        lost +=
+            step.mean_bps * (overflow(load, (room * sample + links.largest_bytes * (1 - sample)) / bytes) -
+                             overflow(load, room / bytes));
+        all += step.mean_bps;
+      }
+    }
+    return all > 0 ? lost / all : 0;
+  }
+
+ private:
+  struct Step {
+    double mean_bps = 0, rates = 0, sizes = 0;  // The last two are sums, weighted by the first.
+  };
+
+  std::vector<Step> steps_ = std::vector<Step>(1 << 13);
+};
+
+// A flow may have its link to itself, or meet the mean of the terminal's others.
+using LinkUses = std::array<LinkUse, 2>;
+
+// By group.
+std::map<uint32_t, LinkUses> uses_of_links(const Network& network, const Demand& demand,
+                                           Direction direction) {
+  struct Entry {
+    double lump_bits = 0, peak_over_mean = 1,
+           usual_bytes = 0;  // The last is the size of the mean byte's packet.
+  };
+  std::vector<Entry> entries;
+  for (const Traffic& traffic : network.scenario().traffic) {
+    Entry& entry = entries.emplace_back(Entry{8 * mean_lump_bytes(network.scenario(), traffic),
+                                              OnOff::of(traffic.on, traffic.off).peak_over_mean});
+    for (const SizeShare& size : traffic.sizes)
+      entry.usual_bytes += size.share * size.bytes * size.bytes / mean_packet_bytes(traffic);
+  }
+  const auto for_each_flow = [&](const auto& visit) {
+    for (const Flow& flow : demand.flows()) {
+      const NodeId end = direction == Direction::kUp ? flow.from : flow.to;
+      if (!network.is_router(end) && network.scenario().traffic[flow.entry].can_be_sampled)
+        visit(network.terminal_of(end), entries[flow.entry],
+              flow.packets_per_s * entries[flow.entry].lump_bits);
+    }
+  };
+  std::vector<double> total_bps(network.terminals());
+  for_each_flow([&](uint32_t terminal, const Entry&, double bps) { total_bps[terminal] += bps; });
+  std::map<uint32_t, LinkUses> uses;
+  for_each_flow([&](uint32_t terminal, const Entry& entry, double bps) {
+    auto& [alone, together] = uses[network.group_of(terminal)];
+    alone.add(bps * entry.peak_over_mean, bps, entry.usual_bytes);
+    together.add(bps * entry.peak_over_mean + (total_bps[terminal] - bps), bps, entry.usual_bytes);
+  });
+  for (auto& [group, both] : uses) std::ranges::for_each(both, &LinkUse::close);
+  return uses;
+}
+
+void include_links(const Scenario& scenario, const LumpRules::TerminalLinks& links, const LinkUses& uses,
+                   LeastSample& least) {
+  std::set<std::pair<double, double>> seen;
+  const auto include = [&](const BucketSpec& bucket) {
+    const auto is_enough = [&](double sample) {
+      return std::ranges::all_of(
+          uses, [&](const LinkUse& use) { return use.extra_loss(links, bucket, sample) <= kMostExtraLoss; });
+    };
+    if (least.sample >= 1 ||
+        !seen.emplace(bucket.rate_bps, bytes_in_queue(bucket.queue, bucket.rate_bps)).second ||
+        is_enough(least.sample))
+      return;
+    double too_small = least.sample, enough = 1;
+    while (enough > too_small * 1.001) {
+      const double middle = std::sqrt(too_small * enough);
+      (is_enough(middle) ? enough : too_small) = middle;
+    }
+    least.raise(
+        enough,
+        fmt::format("lumps would overflow the {}links of \"{}\" at {:g} Mbit/s, and lose over 1% "
+                    "more of their traffic",
+                    links.direction == Direction::kUp ? "up" : "down", links.name, bucket.rate_bps / 1e6));
+  };
+  BucketSpec usual = links.settings.bucket(links.direction);
+  usual.rate_bps += links.settings.noise(links.direction).rate_spread_bps / 2;
+  include(usual);
+  for (const Event& event : scenario.events) {
+    if (const std::optional<BucketSpec> bucket = links.under(event)) include(*bucket);
+  }
+}
+
+}  // namespace
+
+LeastSample least_sample(const Network& network, const Demand& demand) {
+  const LumpRules rules{network.scenario()};
+  LeastSample least = rules.least();
+  for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+    if (least.sample >= 1) break;
+    const std::map<uint32_t, LinkUses> uses = uses_of_links(network, demand, direction);
+    for (const LumpRules::TerminalLinks& links : rules.terminal_links()) {
+      if (const auto found = uses.find(links.group); links.direction == direction && found != uses.end())
+        include_links(network.scenario(), links, found->second, least);
+    }
+  }
+  return least;
+}
+
+void require_sound_sample(const Network& network, const Demand& demand) {
+  if (const double sample = network.scenario().background.sample; sample < 1)
+    least_sample(network, demand).require(sample);
+}
+
+double share_for_sample(const Network& network, const Demand& demand) {
+  double in_sample = 0, as_whole = 0;
+  for (const Traffic& traffic : network.scenario().traffic) {
+    if (!traffic.can_be_sampled) continue;
+    in_sample += traffic.rate_bps / 8 / mean_lump_bytes(network.scenario(), traffic);
+    as_whole += traffic.rate_bps / 8 / mean_packet_bytes(traffic);
+  }
+  return as_whole > 0 ? as_whole / (as_whole + std::max(demand.packets_per_s() - in_sample, 0.0)) : 0;
+}
+
+}  // namespace skein
