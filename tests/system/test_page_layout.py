@@ -15,12 +15,12 @@ PHONE = 360
 CUT_OFF = """
 const all = [...document.querySelectorAll(arguments[0])];
 const isCut = (each) => {
-  const {left, right} = each.getBoundingClientRect();
+  const {left, right, bottom} = each.getBoundingClientRect();
   for (let box = each; box; box = box.parentElement) {
     const edges = box.getBoundingClientRect();
     if (right > edges.right + 1 || (left < right && left < edges.left - 1)) return true;
   }
-  if (each.ownerSVGElement) return each.getBoundingClientRect().bottom > each.ownerSVGElement.getBoundingClientRect().bottom;
+  if (each.ownerSVGElement) return bottom > each.ownerSVGElement.getBoundingClientRect().bottom;
   return each instanceof HTMLElement && each.scrollWidth > each.clientWidth + 1;
 };
 return all.length > 0 ? all.filter(isCut).map((each) => each.textContent) : null;
