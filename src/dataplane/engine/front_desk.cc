@@ -14,7 +14,9 @@ void yield_to_background(TickTime& busy_until, const Limiter& limiter, double lo
 
 void FrontDesk::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
-  hot_ = my_.lead.plan.of(epoch).buckets.get();
+  const HotSet& hot = my_.lead.plan.of(epoch);
+  hot_ = hot.buckets.get();
+  budget_.adopt(epoch, hot);
   std::erase_if(backlogged_, [&](const auto& bucket) { return bucket.second <= epoch.start; });
 }
 
@@ -27,10 +29,20 @@ void FrontDesk::open_window() {
     const Feed::Page& page = feed.page(worker, now);
     for (const BucketSummary& summary : page.summaries) take(summary, now);
     for (const Copy& copy : page.copies) {
-      if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
+      if (std::optional<Packet> packet =
+              my_.fates.admit(copy.identity, copy.to, copy.bytes, budget_.limit(copy.course, now)))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
   }
+}
+
+std::span<Packet> FrontDesk::end_spent_copies(std::span<Packet> due) {
+  size_t kept = 0;
+  for (Packet& packet : due) {
+    if (packet.course.hops() < kMaxHops || packet.is_real()) std::swap(due[kept++], packet);
+  }
+  for (Packet& packet : due.subspan(kept)) my_.fates.buffers().give_back(std::move(packet));
+  return due.first(kept);
 }
 
 void FrontDesk::close_window(RunTime now) {

@@ -6,6 +6,7 @@
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
+#include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
 
 namespace skein {
@@ -30,6 +31,8 @@ class FrontDesk {
   // Before and after each window.
   void open_window();
   void close_window(RunTime now);
+  // Ends the copies that have no hop left. Returns the other packets, in their order.
+  std::span<Packet> end_spent_copies(std::span<Packet> due);
 
   // For a real packet that reaches a router then.
   void learn(const Entry& entry, RunTime reached);
@@ -50,6 +53,7 @@ class FrontDesk {
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const HotBuckets* hot_ = nullptr;
+  HopBudget budget_{my_.network.scenario().background};
   std::map<Ends, RunTime> backlogged_;  // Until the next summary is due.
   std::unordered_set<uint64_t> seen_pairs_;
   HotPlan::Sightings sightings_;  // That the plan has yet to get.

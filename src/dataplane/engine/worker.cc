@@ -84,7 +84,7 @@ void Worker::run_window() {
   } else {
     due_.fill({&arrivals_.satellites, &arrivals_.gateways});
   }
-  forwarder_.forward(due_.packets(), start,
+  forwarder_.forward(due_for_hops(), start,
                      gateways_trail ? Forwarder::Routers::kSatellites : Forwarder::Routers::kAll);
   if (!desk_) long_waits_.run(*epoch_, start);
   if (cells_) run_cells(start + kWindow);
@@ -111,7 +111,7 @@ bool Worker::run_uplinks(RunTime until) {
     const RunTime start = arrivals_.gateways.now();
     due_.fill({&arrivals_.gateways});
     if (due_.packets().empty() && !forwarder_.is_busy_at_gateways()) continue;
-    forwarder_.forward(due_.packets(), start, Forwarder::Routers::kGateways);
+    forwarder_.forward(due_for_hops(), start, Forwarder::Routers::kGateways);
     dispatcher_.dispatch(*epoch_->slot);
     if (!read_clock()) return false;
     lateness_.stop(due_, start, now_);
