@@ -18,7 +18,7 @@ inline auto fields(Ending& r) {
   return std::tie(e.id, e.from, e.to, e.protocol, e.src_port, e.dst_port, e.bytes, e.sent, r.fate, r.detail,
                   r.node, r.due, r.released, r.hops, r.propagation, r.wait, e.ttl, e.lag, r.jitter, r.slip,
                   r.bucket_to, e.fragment, e.ecn, e.too_big, r.joined, r.over_trace, r.drop_rule,
-                  e.traffic_class, r.delivered_class);
+                  e.traffic_class, r.delivered_class, r.is_rough);
 }
 inline auto fields(Hop& r) {
   return std::tie(r.id, r.hop, r.from, r.to, r.epoch, r.arrived, r.left, r.delay);

@@ -70,6 +70,7 @@ struct Ending {
   Nanos over_trace{0};  // How much longer its route took than the delay that a trace gave it.
   DropRule drop_rule = DropRule::kNone;
   TrafficClass delivered_class = TrafficClass::kUnknown;  // As its receiver got it.
+  bool is_rough = false;  // Under a lead, it met a queue whose synthetic packets the front was not given.
 
   // How long after the model's time its applications saw it. Of a dropped packet, only the lag is known.
   Nanos lateness() const { return entry.lag + (fate == Fate::kDelivered ? released - due : Nanos{0}); }

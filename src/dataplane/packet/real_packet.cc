@@ -29,7 +29,8 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .bucket_to = packet.bucket_to,
           .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0},
           .drop_rule = packet.bucket_to == kNoNode ? DropRule::kNone : packet.drop_rule,
-          .delivered_class = fate == Fate::kDelivered ? present_class(packet) : TrafficClass::kUnknown};
+          .delivered_class = fate == Fate::kDelivered ? present_class(packet) : TrafficClass::kUnknown,
+          .is_rough = packet.is_rough};
 }
 
 RealPool::RealPool(uint32_t capacity)

@@ -4,40 +4,50 @@
 #include <span>
 #include <vector>
 
-#include "model/topology/epoch.hh"
-#include "model/traffic/demand.hh"
+#include "model/placement/bucket_forecast.hh"
+#include "model/placement/pair_paths.hh"
 
 namespace skein {
-
-// Two endpoints' nodes, in one direction.
-struct TalkingPair {
-  NodeId from{}, to{};
-
-  auto operator<=>(const TalkingPair&) const = default;
-};
 
 // One epoch's. By satellite, and by link of the epoch's slot.
 struct HotBuckets {
   std::vector<uint8_t> satellites, links;          // 1 if hot.
-  std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate.
+  std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate. Under 1.
+
+  bool operator==(const HotBuckets&) const = default;
 };
 
-// Chooses the buckets whose background the front is given, packet by packet.
+// Under a lead, chooses the buckets whose synthetic packets the front is given: those at which a real packet
+// could wait noticeably. It goes by the scenario, the routes and the pairs alone, so a replay chooses the
+// same. journal/hot-buckets.md has the rules that were tried.
 class HotChooser {
  public:
-  HotChooser(const Network& network, const Demand& /*demand*/) : network_(network) {}
+  // It knows the scenario's own pairs.
+  HotChooser(const Network& network, const Demand& demand);
 
-  // Epochs come in order, from one thread at a time, with their routes. `learnt` only grows.
-  std::shared_ptr<const HotBuckets> choose(const Epoch& epoch,
-                                           std::span<const TalkingPair> /*learnt*/) const {
-    const size_t satellites = network_.satellites(), links = epoch.slot->links.size();
-    return std::make_shared<HotBuckets>(
-        HotBuckets{std::vector<uint8_t>(satellites, 1), std::vector<uint8_t>(links, 1),
-                   std::vector<float>(satellites), std::vector<float>(links)});
-  }
+  // Epochs come in order, from one thread at a time, with their routes. `learnt` only grows, and may repeat
+  // listed pairs. Returns the same object as last time if nothing has changed.
+  std::shared_ptr<const HotBuckets> choose(const Epoch& epoch, std::span<const TalkingPair> learnt);
 
  private:
+  // One epoch's, for each bucket.
+  using Marks = std::vector<uint8_t>;
+
+  Limiter limiter_of(const Epoch& epoch, uint32_t bucket) const;
+  bool may_fill(const Offer& offer, double real_bps, double rate_bps) const;
+  void mark_on_paths(const Epoch& epoch, Marks& is_hot) const;
+  void mark_off_paths(const Epoch& epoch, Marks& is_hot) const;
+  void carry_over(const Slot& slot);
+
   const Network& network_;
+  const bool is_all_hot_;
+  BucketForecast forecast_;
+  PairPaths paths_;
+
+  // A bucket stays hot until the packets that were on their way to it, or in it, have gone.
+  std::vector<RunTime> hot_until_;
+  uint32_t slot_number_ = UINT32_MAX;
+  std::shared_ptr<const HotBuckets> last_;
 };
 
 }  // namespace skein

@@ -444,7 +444,8 @@ struct Scenario {
   std::vector<App> apps;
   std::vector<Traffic> traffic;
   Background background;
-  std::vector<std::vector<uint32_t>> gateway_sets;  // Positions in `gateways`.
+  std::vector<std::pair<uint32_t, uint32_t>> talking_pairs;  // background.pairs, as positions in `endpoints`.
+  std::vector<std::vector<uint32_t>> gateway_sets;           // Positions in `gateways`.
   HandoverSettings handover;
   ControlSettings control;
   NoticeSettings notices;

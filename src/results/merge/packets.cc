@@ -19,13 +19,14 @@ constexpr Kinds kPacketKinds = kKinds<Entry, Ending>;
 constexpr std::string_view kHeading =
     "id,from,to,protocol,src_port,dst_port,bytes,sent_ns,due_ns,released_ns,fate,detail,node,hops,"
     "propagation_ns,wait_ns,jitter_ns,bucket,bucket_to,ttl,lag_ns,slip_ns,fragment,ecn,joined,"
-    "off_ns,exact_fate,drop_rule,dscp,delivered_dscp,delivered_ecn\n";
+    "off_ns,exact_fate,drop_rule,dscp,delivered_dscp,delivered_ecn";
 
 // What one window adds up to. Its memory serves for a later one, since fresh pages cost as much as the work.
 struct Window {
   void start(const PacketTally& none) {
     tally = none;
     pairs.clear();
+    rough.clear();
     errors.clear();
     flows.clear();
     delays.clear();
@@ -36,6 +37,7 @@ struct Window {
   PacketJoin packets;
   PacketTally tally;  // Without its pairs.
   TallyMap<NodePair, LateShare> pairs;
+  TallyMap<NodePair, RoughShare> rough;
   std::vector<Nanos> errors;
   Delays delays;
   std::string rows;
@@ -84,6 +86,7 @@ void append_packet(std::string& rows, const RunHeader& header, const Cells& cell
       if_recorded(exact && !has_other_fate ? std::optional(packet.due - exact->due) : std::nullopt),
       has_other_fate ? name_of(exact->fate) : std::string_view{}, name_of(packet.drop_rule),
       dscp_of(entry.traffic_class), dscp_of(packet.delivered_class), ecn_of(packet.delivered_class));
+  if (header.background.has_lead()) rows.replace(rows.size() - 1, 1, packet.is_rough ? ",1\n" : ",0\n");
 }
 
 // Once a packet's error is known, it no longer matters whether the packet slipped.
@@ -107,8 +110,11 @@ void count(Window& window, const RunHeader& header, const Ending& packet, const 
   if (packet.lateness() > kLateAfter) ++tally.unpunctual;
   if (tally.proof && exact) tally.proof->add(header, packet, *exact);
   if (packet.slip > Nanos{0}) ++tally.slipped;
-  if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to))
+  if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to)) {
     window.pairs.at({packet.entry.from, packet.entry.to}).add(packet, late);
+    if (header.background.has_lead())
+      window.rough.at({packet.entry.from, packet.entry.to}) += {packet.is_rough ? 1U : 0U, 1};
+  }
   if (packet.fate != Fate::kDelivered) {
     if (late) ++tally.late_drops;
     return;
@@ -132,13 +138,14 @@ void add(PacketTally& sum, const PacketTally& later) {
 // Writes packets.csv and flows.csv window by window, and delays.csv at the end.
 class PacketFiles {
  public:
-  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Flows no_flows)
+  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Flows no_flows, bool has_lead)
       : cells_(cells),
         packets_(folder / "packets.csv"),
         flows_(folder / "flows.csv"),
         delays_(folder / "delays.csv"),
         open_flows_(std::move(no_flows)) {
     packets_.write(kHeading);
+    packets_.write(has_lead ? ",rough\n" : "\n");
     flows_.write(Flows::kHeading);
   }
 
@@ -208,10 +215,12 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   PacketTally tally = none;
   ErrorHistogram errors;
   std::optional<PacketFiles> files;
-  if (folder != nullptr) files.emplace(*folder, cells, Flows(interval, header.format));
+  if (folder != nullptr)
+    files.emplace(*folder, cells, Flows(interval, header.format), header.background.has_lead());
   const auto take = [&](Window window) {
     add(tally, window.tally);
     for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;
+    for (const auto& [ends, share] : window.rough) tally.rough[ends] += share;
     for (const Nanos error : window.errors) {
       errors.add(error);
       tally.worst_error = std::max(tally.worst_error, error);

@@ -99,6 +99,10 @@ std::string disturbance(const ResultTable& packet) {
     text += fmt::format("It entered {} after its application had sent it.\n", ms(lag));
   if (const int64_t slip = packet.integer_or_zero("slip_ns"); slip > 0)
     text += fmt::format("Loose order put it back by {}.\n", ms(slip));
+  if (packet.integer_or_zero("rough") != 0)
+    text +=
+        "It is rough: it met a queue that was known only by a summary. `skein replay RUN --exact` measures "
+        "the error.\n";
   if (packet.has("exact_fate")) {
     text += fmt::format("In exact order it is {}.\n", packet.text("exact_fate"));
   } else if (const int64_t off = packet.integer_or_zero("off_ns"); off != 0) {
@@ -246,7 +250,7 @@ std::string explain_packet(const fs::path& folder, uint64_t id) {
                      {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns",
                       "released_ns", "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
                      {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns",
-                      "exact_fate", "ecn", "delivered_ecn"});
+                      "exact_fate", "ecn", "delivered_ecn", "rough"});
   if (!packet.next())
     throw InputError(
         fmt::format("this run has no packet {}; take an id from the first column of packets.csv", id));

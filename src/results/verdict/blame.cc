@@ -180,6 +180,7 @@ class Inquiry {
             "its machine; `skein doctor` finds stalls.",
             100 * waits.busiest_load);
       case Cause::kNetwork:
+      case Cause::kRough:
         break;
     }
     return "because its packets were slow to reach the others. Leave it out.";
@@ -219,8 +220,8 @@ class Inquiry {
 }  // namespace
 
 std::string_view name_of(Cause cause) {
-  return std::array<std::string_view, 7>{"hypervisor", "load",    "stalls",      "edge",
-                                         "link_state", "network", "applications"}
+  return std::array<std::string_view, 8>{"hypervisor", "load",    "stalls",       "edge",
+                                         "link_state", "network", "applications", "rough"}
       .at(index_of(cause));
 }
 

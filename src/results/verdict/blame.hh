@@ -9,7 +9,16 @@ namespace skein {
 
 // The chief cause of a run's lateness.
 struct Blame {
-  enum class Cause : uint8_t { kHypervisor, kLoad, kStalls, kEdge, kLinkState, kNetwork, kApplications };
+  enum class Cause : uint8_t {
+    kHypervisor,
+    kLoad,
+    kStalls,
+    kEdge,
+    kLinkState,
+    kNetwork,
+    kApplications,
+    kRough
+  };
 
   Cause cause = Cause::kStalls;
   std::string host;  // Empty if no one host stands out.

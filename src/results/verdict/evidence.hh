@@ -11,6 +11,15 @@
 
 namespace skein {
 
+// Of one pair's packets, whatever their fates.
+struct RoughShare {
+  uint64_t rough = 0, total = 0;
+
+  RoughShare& operator+=(RoughShare more) { return *this = {rough + more.rough, total + more.total}; }
+  bool is_too_large() const { return rough > total / 100; }
+  double percent() const { return 100 * static_cast<double>(rough) / static_cast<double>(total); }
+};
+
 // What the rows of packets.csv add up to.
 struct PacketTally {
   FateCounts fates;
@@ -25,6 +34,7 @@ struct PacketTally {
   Nanos error_p99{0}, worst_error{0};
   PacketNoteTally notes;
   std::map<NodePair, LateShare> pairs;               // Of endpoints.
+  std::map<NodePair, RoughShare> rough;              // Likewise, under a lead.
   std::vector<std::optional<PacketId>> last_packet;  // That each endpoint sent.
   std::optional<Agreements> proof;                   // Against the replay that format 2 could keep.
 };

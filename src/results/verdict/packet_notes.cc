@@ -14,6 +14,7 @@ void PacketNoteTally::add(const Ending& packet) {
   if (packet.detail == Detail::kTtl) ++expired_;
   if (entry.protocol == IPPROTO_TCP) has_tcp_ = true;
   if (packet.joined > 0) ++joined_;
+  if (packet.is_rough) ++rough_;
   if (packet.over_trace > kLateAfter) {
     ++over_trace_;
     worst_over_trace_ = std::max(worst_over_trace_, {packet.over_trace, entry.from, entry.to});
@@ -26,6 +27,7 @@ void PacketNoteTally::add(const PacketNoteTally& more) {
   expired_ += more.expired_;
   has_tcp_ = has_tcp_ || more.has_tcp_;
   joined_ += more.joined_;
+  rough_ += more.rough_;
   over_trace_ += more.over_trace_;
   worst_over_trace_ = std::max(worst_over_trace_, more.worst_over_trace_);
   for (const auto& [group, packets] : more.unaddressed_) unaddressed_[group] += packets;
@@ -33,7 +35,7 @@ void PacketNoteTally::add(const PacketNoteTally& more) {
 
 PacketNotes PacketNoteTally::summarise(const RunHeader& header) const {
   constexpr size_t kGroupsNamed = 3;
-  PacketNotes notes{.expired = expired_, .joined = joined_};
+  PacketNotes notes{.expired = expired_, .joined = joined_, .rough = rough_};
   std::vector<PacketNotes::Strays>& most = notes.most_unaddressed;
   for (const auto& [group, packets] : unaddressed_) {
     const auto [from, protocol, port] = group;

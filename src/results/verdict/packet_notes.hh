@@ -22,6 +22,7 @@ struct PacketNotes {
   uint64_t expired = 0;      // Among no_link: their TTL ran out.
   uint64_t unaddressed = 0;  // Among no_link: no endpoint has their address.
   uint64_t joined = 0;       // Among delivered: TCP segments that reached their receiver joined with others.
+  uint64_t rough = 0;
   std::vector<Strays> most_unaddressed;  // The largest few groups, largest first.
 };
 
@@ -38,7 +39,7 @@ class PacketNoteTally {
   bool has_tcp_ = false;
   uint64_t over_trace_ = 0;
   std::tuple<Nanos, NodeId, NodeId> worst_over_trace_{};  // By how much, from and to.
-  uint64_t expired_ = 0, joined_ = 0;
+  uint64_t expired_ = 0, joined_ = 0, rough_ = 0;
   std::map<std::tuple<NodeId, uint8_t, uint16_t>, uint64_t> unaddressed_;  // By sender, protocol and port.
 };
 

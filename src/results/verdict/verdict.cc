@@ -35,6 +35,10 @@ std::string in_seconds(const Seconds& seconds) {
   return fmt::format(", in second{} {}", one ? "" : "s", fmt::join(texts, ", "));
 }
 
+std::string among_pairs(ptrdiff_t count) {
+  return count == 1 ? "" : fmt::format(", the worst of {} pairs over 1%", count);
+}
+
 // Applies the rules from worst to best, so that the reasons come in that order.
 class Judge {
  public:
@@ -163,6 +167,24 @@ class Judge {
     check_starts();
     if (evidence != nullptr && header_.format >= 7) check_brief_stalls(*evidence);
     if (releases.is_too_large() && summary_.reasons.size() == 1) excuse_late_releases(evidence);
+  }
+
+  // No clock is to blame, so this holds offline too.
+  void check_rough(const std::map<NodePair, RoughShare>& pairs) {
+    const auto count =
+        std::ranges::count_if(pairs, [](const auto& pair) { return pair.second.is_too_large(); });
+    if (count == 0) return;
+    const auto& [ends, share] =
+        *std::ranges::max_element(pairs, {}, [](const auto& pair) { return pair.second.percent(); });
+    if (summary_.verdict < Verdict::kLate) {
+      summary_.blame = {
+          Blame::Cause::kRough, "",
+          "Real packets met queues that skein had not expected on their way. List the endpoints "
+          "that talk in `background.pairs`, or if they are there, lower `background.hot`."};
+    }
+    add(Verdict::kLate, fmt::format("{} of {} packets from {} to {} were rough ({:.3g}%){}", share.rough,
+                                    share.total, node_name(header_, ends.first),
+                                    node_name(header_, ends.second), share.percent(), among_pairs(count)));
   }
 
  private:
@@ -328,7 +350,7 @@ class Judge {
 
   void check_pairs(const std::map<NodePair, LateShare>& pairs) {
     const std::pair<const NodePair, LateShare>* worst = nullptr;
-    size_t count = 0;
+    ptrdiff_t count = 0;
     for (const auto& pair : pairs) {
       if (!pair.second.is_too_large_for_a_pair()) continue;
       ++count;
@@ -336,10 +358,9 @@ class Judge {
     }
     if (worst == nullptr) return;
     const auto& [ends, share] = *worst;
-    add(Verdict::kLate,
-        fmt::format("{:.3g}{} {} to {} ({} of {}) were late{}", share.percent(), kPairLate,
-                    node_name(header_, ends.first), node_name(header_, ends.second), share.late, share.total,
-                    count == 1 ? "" : fmt::format(", the worst of {} pairs over 1%", count)));
+    add(Verdict::kLate, fmt::format("{:.3g}{} {} to {} ({} of {}) were late{}", share.percent(), kPairLate,
+                                    node_name(header_, ends.first), node_name(header_, ends.second),
+                                    share.late, share.total, among_pairs(count)));
   }
 
   void check_stop(Stop::Reason reason, Verdict verdict, std::string_view why) {
@@ -395,6 +416,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
   if (evidence != nullptr) rules.check_files(*evidence);
   if (evidence != nullptr) rules.check_counts(*evidence);
   rules.check_lateness(evidence);
+  if (evidence != nullptr) rules.check_rough(evidence->packets.rough);
 }
 
 }  // namespace skein

@@ -33,7 +33,9 @@ void require_sound(const nlohmann::json& summary) {
     throw NotSaved("the replay proves nothing, because " + why);
   };
   if (was_interrupted()) fail("it was stopped");
-  if (summary.at("verdict") != name_of(Verdict::kValid)) fail(summary.at("reasons").at(0));
+  // Offline, only rough packets make a run late, and its replay has the same ones.
+  if (verdict_named(summary.at("verdict").get<std::string>()) > Verdict::kLate)
+    fail(summary.at("reasons").at(0));
   if (summary.at("releases").at("out_of_order") != 0) fail("it ran hops out of order");
 }
 

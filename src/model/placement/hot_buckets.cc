@@ -1,0 +1,152 @@
+#include "model/placement/hot_buckets.hh"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <utility>
+
+namespace skein {
+namespace {
+
+// A bucket may fill if its load comes within so many standard deviations of its rate.
+constexpr double kDeviations = 3;
+// A cold bucket adds no wait for synthetic packets. Those of one pair's cold buckets may add up to this.
+constexpr double kMostUnseenWaitS = 100e-6;
+// A queue that is counted in packets has no limit in time.
+constexpr Nanos kLongestDrain = std::chrono::seconds{2};
+constexpr double kMostLoad = 0.95;
+
+// For Poisson arrivals, by Pollaczek and Khinchine's formula. Requires that the bucket is not full.
+double mean_wait_s(const Offer& offer, double real_bps, double rate_bps) {
+  return offer.bits_squared / (2 * rate_bps * (rate_bps - offer.bps - real_bps));
+}
+
+// Clears the candidates that no sampled flow brings packets to from a hot bucket, even by way of other
+// candidates. With the passages reversed, those from which none takes packets to one.
+void keep_reached(const auto& passages, size_t samples, const std::vector<uint8_t>& is_hot,
+                  std::vector<uint8_t>& is_candidate) {
+  std::vector<uint8_t> is_reached = is_hot;
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    std::vector<uint8_t> has_passed_one(samples);
+    for (const auto& [sample, bucket] : passages) {
+      if (is_reached[bucket] != 0) {
+        has_passed_one[sample] = 1;
+      } else if (has_passed_one[sample] != 0 && is_candidate[bucket] != 0) {
+        is_reached[bucket] = 1;
+        has_grown = true;
+      }
+    }
+  }
+  for (size_t bucket = 0; bucket < is_candidate.size(); ++bucket) is_candidate[bucket] &= is_reached[bucket];
+}
+
+}  // namespace
+
+// With no synthetic traffic, a hot bucket costs nothing.
+HotChooser::HotChooser(const Network& network, const Demand& demand)
+    : network_(network),
+      is_all_hot_(network.scenario().background.hot == 0 || demand.empty()),
+      forecast_(network, demand),
+      paths_(network) {
+  for (const auto& [a, b] : network.scenario().talking_pairs) {
+    paths_.add({network.terminal_node(a), network.terminal_node(b)});
+    paths_.add({network.terminal_node(b), network.terminal_node(a)});
+  }
+}
+
+std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
+                                                     std::span<const TalkingPair> learnt) {
+  for (const TalkingPair pair : learnt) paths_.add(pair);
+  paths_.update(epoch);
+  forecast_.update(*epoch.slot, epoch.start, epoch.end);
+  carry_over(*epoch.slot);
+
+  Marks is_hot(hot_until_.size(), is_all_hot_ ? 1 : 0);
+  mark_on_paths(epoch, is_hot);
+  mark_off_paths(epoch, is_hot);
+
+  HotBuckets chosen;
+  for (uint32_t bucket = 0; bucket < is_hot.size(); ++bucket) {
+    const Limiter limiter = limiter_of(epoch, bucket);
+    if (is_hot[bucket] != 0) {
+      hot_until_[bucket] =
+          epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
+    }
+    const bool is_satellite = bucket < network_.satellites();
+    (is_satellite ? chosen.satellites : chosen.links).push_back(hot_until_[bucket] > epoch.start ? 1 : 0);
+    (is_satellite ? chosen.satellite_loads : chosen.link_loads)
+        .push_back(
+            static_cast<float>(std::min(forecast_.offers()[bucket].bps / limiter.rate_bps(), kMostLoad)));
+  }
+  if (last_ == nullptr || *last_ != chosen) last_ = std::make_shared<const HotBuckets>(std::move(chosen));
+  return last_;
+}
+
+Limiter HotChooser::limiter_of(const Epoch& epoch, uint32_t bucket) const {
+  return bucket < network_.satellites() ? epoch.satellite_limiter(NodeId{bucket})
+                                        : epoch.link_limiter(bucket - network_.satellites());
+}
+
+bool HotChooser::may_fill(const Offer& offer, double real_bps, double rate_bps) const {
+  const double bps = offer.bps + real_bps;
+  return bps >= network_.scenario().background.hot * rate_bps ||
+         bps + kDeviations * std::sqrt(offer.bps_variance) >= rate_bps;
+}
+
+void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
+  const std::vector<float> real_bps = paths_.most_bps(epoch);
+  const Offer& unseen = forecast_.unseen();
+  std::vector<std::pair<double, uint32_t>> waits;
+  for (const auto& [pair, way] : paths_.ways()) {
+    waits.clear();
+    for (const uint32_t bucket : way.buckets) {
+      if (is_hot[bucket] != 0) continue;
+      Offer offer = forecast_.offers()[bucket];
+      offer.bps_variance += unseen.bps * unseen.bps;
+      offer.bits_squared = std::max(offer.bits_squared, unseen.bits_squared);
+      const double rate_bps = limiter_of(epoch, bucket).rate_bps();
+      if (may_fill(offer, real_bps[bucket], rate_bps)) {
+        is_hot[bucket] = 1;
+      } else {
+        waits.emplace_back(mean_wait_s(offer, real_bps[bucket], rate_bps), bucket);
+      }
+    }
+    std::ranges::sort(waits);
+    double sum_s = 0;
+    for (const auto& [wait_s, bucket] : waits) {
+      if ((sum_s += wait_s) > kMostUnseenWaitS) is_hot[bucket] = 1;
+    }
+  }
+}
+
+// Without a list of pairs, any of these may be on a new pair's path. With one, they matter only to the
+// packets that the front carries from one hot bucket to another.
+void HotChooser::mark_off_paths(const Epoch& epoch, Marks& is_hot) const {
+  Marks is_busy(is_hot.size());
+  for (uint32_t bucket = 0; bucket < is_busy.size(); ++bucket) {
+    const Offer& offer = forecast_.offers()[bucket];
+    if (offer.bps > 0 && may_fill(offer, 0, limiter_of(epoch, bucket).rate_bps())) is_busy[bucket] = 1;
+  }
+  if (!network_.scenario().talking_pairs.empty()) {
+    Marks is_copied_at = is_hot;
+    for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) {
+      if (hot_until_[bucket] > epoch.start) is_copied_at[bucket] = 1;
+    }
+    keep_reached(forecast_.passages(), forecast_.samples(), is_copied_at, is_busy);
+    keep_reached(forecast_.passages() | std::views::reverse, forecast_.samples(), is_hot, is_busy);
+  }
+  for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) is_hot[bucket] |= is_busy[bucket];
+}
+
+void HotChooser::carry_over(const Slot& slot) {
+  const bool is_first = hot_until_.empty();
+  if (std::exchange(slot_number_, slot.number) == slot.number) return;
+  const std::vector<RunTime> before = hot_until_;
+  hot_until_.resize(network_.satellites());
+  for (const Link& link : slot.links) {
+    const bool is_new = is_first || link.previous == kNoSuchLink;
+    hot_until_.push_back(is_new ? RunTime{} : before[bucket_of_link(network_, link.previous)]);
+  }
+}
+
+}  // namespace skein

@@ -1,0 +1,87 @@
+"""A lead's hot and cold buckets against the exact model, and what a result says when they fall short."""
+
+import csv
+import statistics
+
+import pytest
+from harness.lead_cases import MS, RINGS, ring_packets, ring_settings
+from support.program import BAD_INPUT, LATE, VALID
+
+SPAN = range(100 * MS, 2900 * MS)
+LEAD = {"lead": "500 ms"}
+
+
+def run(skein, settings, packets, background, expect=VALID):
+    table = skein.folder / f"{skein.new_name('packets')}.csv"
+    with table.open("w", newline="") as file:
+        csv.writer(file).writerows([("sent_ns", "from", "to", "bytes"), *sorted(packets)])
+    settings = {**settings, "duration": "3 s", "background": background}
+    return skein.run(settings, "--offline", "--packets", table, expect=expect)
+
+
+def listed(ring):
+    return {**LEAD, "pairs": [[f"e{a}", f"e{b}"] for a, b in ring.real]}
+
+
+def figures(result, sender):
+    """The mean wait in milliseconds, and the loss in percent."""
+    rows = [row for row in result.packets if row["from"] == sender]
+    waits = [row["wait_ns"] / MS for row in rows if row["fate"] == "delivered"]
+    return statistics.mean(waits), 100 - 100 * len(waits) / len(rows)
+
+
+@pytest.mark.parametrize(
+    "name, load, real, lists",
+    [
+        ("follow3", 90, 30, False),
+        ("mixed3", 90, 30, True),
+        ("one", 45, 60, True),
+        ("apart", 90, 40, True),
+        ("between", 110, 40, True),
+        ("knock-on", 110, 40, True),
+    ],
+)
+def test_each_pair_waits_and_loses_as_in_the_exact_model(skein, name, load, real, lists):
+    ring = RINGS[name]
+    settings, packets = ring_settings(ring, load), ring_packets(ring, real, SPAN, seed=1)
+    exact = run(skein, settings, packets, {})
+    ahead = run(skein, settings, packets, listed(ring) if lists else LEAD)
+    for sender, _ in ring.real:
+        wait, loss = figures(exact, f"e{sender}")
+        assert wait > 1, "the case must have a queue"
+        found = figures(ahead, f"e{sender}")
+        assert found == (pytest.approx(wait, abs=0.3), pytest.approx(loss, abs=1))
+    assert ahead.summary["real"]["rough"] == 0 and not ahead.summary["exact"]
+
+
+def test_a_queue_that_an_unlisted_pair_fills_is_rough_until_the_pair_is_learnt(skein):
+    ring = RINGS["one"]
+    result = run(skein, ring_settings(ring, 45), ring_packets(ring, 60, SPAN, seed=1), LEAD, expect=LATE)
+    rough = [row for row in result.packets if row["rough"]]
+    assert 1000 < len(rough) == result.summary["real"]["rough"]
+    assert max(row["sent_ns"] for row in rough) < 900 * MS
+    (reason,) = result.summary["reasons"]
+    assert reason.startswith(f"{len(rough)} of {len(result.packets)} packets from e0 to e5 were rough")
+    assert result.summary["blame"]["cause"] == "rough"
+    assert "background.pairs" in result.summary["blame"]["text"]
+
+    assert "It is rough" in skein("explain", result.folder, rough[0]["id"]).stdout
+    assert "rough" not in skein("explain", result.folder, result.packets[-1]["id"]).stdout
+    again = skein("replay", result.folder, "--json", expect=LATE).json()
+    assert again["identical"]
+    (pair,) = skein("replay", result.folder, "--exact", "--json", expect=None).json()["pairs"]
+    assert pair["packets"] == len(result.packets)
+
+
+@pytest.mark.parametrize(
+    "pairs, words",
+    [
+        ([["e0", "e9"]], "e9"),
+        ([["e0"]], "two endpoints"),
+        (["e0", "e5"], "two endpoints"),
+        ([["e0", "e0"]], "two endpoints"),
+    ],
+)
+def test_pairs_name_two_endpoints_each(skein, pairs, words):
+    settings = {**ring_settings(RINGS["one"], 45), "background": {**LEAD, "pairs": pairs}}
+    assert words in skein.start_run(settings, "--offline").wait(BAD_INPUT).stderr

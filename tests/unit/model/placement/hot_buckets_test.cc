@@ -1,0 +1,157 @@
+#include "model/placement/hot_buckets.hh"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "model/routing/route_walk.hh"
+#include "support/worlds.hh"
+
+namespace skein {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Links = std::vector<uint32_t>;
+
+// Satellite k is over longitude 15 k, as are the group gK and the endpoint eK. Links have 100 Mbit/s.
+class HotRing {
+ public:
+  explicit HotRing(std::string_view more, std::string_view endpoints_rate = "10 Mbit/s")
+      : network_(parse(world(endpoints_rate), more)) {}
+
+  // The satellites whose links to the next are hot in the next epoch.
+  Links next(std::vector<std::pair<const char*, const char*>> learnt = {}) {
+    std::vector<TalkingPair> pairs;
+    for (const auto& [from, to] : learnt) pairs.push_back({node(network_, from), node(network_, to)});
+    builder_.build_next(epoch_);
+    last = chooser_.choose(epoch_, pairs);
+    Links hot;
+    for (uint32_t from = 0; from < 23; ++from) {
+      if (last->links[link_from(from)] != 0) hot.push_back(from);
+    }
+    return hot;
+  }
+  uint32_t link_from(uint32_t from) const { return epoch_.slot->find_link(NodeId{from}, NodeId{from + 1}); }
+
+  std::shared_ptr<const HotBuckets> last;
+
+ private:
+  static std::string world(std::string_view endpoints_rate) {
+    std::string terminals, endpoints;
+    for (int at = 0; at < 8; ++at) {
+      terminals +=
+          fmt::format(R"({{name = "g{}", count = 20, lat = 0, lon = {}, radius = "20 km"}},)", at, 15 * at);
+      endpoints +=
+          fmt::format(R"({{name = "e{0}", lat = 0, lon = {1}, up_rate = "{2}", down_rate = "{2}"}},)", at,
+                      15 * at, endpoints_rate);
+    }
+    return fmt::format(R"(
+      shells = [{{name = "r", altitude = "1000 km", inclination = 0, planes = 1, per_plane = 24, phasing = 0}}]
+      time = {{dilation = 0, epoch = "100 ms"}}
+      satellite.rate = "10 Gbit/s"
+      isl = {{rate = "100 Mbit/s", queue = "20 ms"}}
+      background.lead = "1 s"
+      terminals = [{}]
+      endpoints = [{}])",
+                       terminals, endpoints);
+  }
+
+  Network network_;
+  Demand demand_{network_};
+  EpochBuilder builder_{network_, {}};
+  HotChooser chooser_{network_, demand_};
+  Epoch epoch_;
+};
+
+std::string load(int from, int to, int mbps, std::string_view more = "size = \"64 B\"") {
+  return fmt::format("\n[[traffic]]\nfrom = \"g{}\"\nto = \"g{}\"\nrate = \"{} Mbit/s\"\n{}\n", from, to,
+                     mbps, more);
+}
+
+TEST(HotBuckets, AreThoseThatTheBackgroundNearlyFills) {
+  HotRing ring{load(1, 3, 85) + load(4, 5, 75)};
+  EXPECT_THAT(ring.next(), ElementsAre(1, 2));
+  EXPECT_NEAR(ring.last->link_loads[ring.link_from(4)], 0.75, 0.001);
+  EXPECT_EQ(std::ranges::count(ring.last->satellites, 1), 0);
+  const std::shared_ptr<const HotBuckets> first = ring.last;
+  ring.next();
+  EXPECT_EQ(ring.last, first);
+}
+
+TEST(HotBuckets, CountWhatAPairCouldSendOnceItIsKnown) {
+  HotRing ring{load(4, 5, 75) + load(6, 7, 75)};
+  EXPECT_THAT(ring.next(), IsEmpty());
+  EXPECT_THAT(ring.next({{"e5", "e0"}}), IsEmpty());
+  EXPECT_THAT(ring.next({{"e5", "e0"}, {"e0", "e5"}}), ElementsAre(4));
+  EXPECT_THAT(HotRing(R"(background.pairs = [["e5", "e0"]])" + load(4, 5, 75)).next(), ElementsAre(4));
+}
+
+TEST(HotBuckets, CountAnEndpointsLinkOnce) {
+  const std::string background = load(2, 3, 65);
+  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e0", "e5"}}), IsEmpty());
+  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e4"}}), IsEmpty());
+  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e5"}}), ElementsAre(2));
+}
+
+TEST(HotBuckets, IncludeThoseThatBurstsMayFill) {
+  EXPECT_THAT(HotRing(load(1, 2, 50, "size = \"64 B\"\non = \"100 ms\"\noff = \"900 ms\"")).next(),
+              ElementsAre(1));
+}
+
+// At 60% and 1,500 B, with the pair's 10%, each link holds a packet for 120 us; at 20%, for 17.
+TEST(HotBuckets, LeaveAPairNoNoticeableWaitAtColdOnes) {
+  constexpr std::string_view kLarge = "size = \"1500 B\"";
+  EXPECT_THAT(HotRing(load(1, 2, 60, kLarge) + load(2, 4, 20, kLarge)).next({{"e0", "e5"}}), ElementsAre(1));
+  EXPECT_EQ(HotRing(load(0, 7, 20, kLarge)).next({{"e0", "e7"}}).size(), 2U);
+}
+
+TEST(HotBuckets, FollowTrafficAndRatesAndStayHotUntilTheyHaveDrained) {
+  HotRing ring{R"(events = [{at = "200 ms", link = ["r/0/4", "r/0/5"], rate = "10 Mbit/s"}])" +
+               load(4, 5, 20) + load(1, 2, 90, "size = \"64 B\"\nstart = \"150 ms\"\nstop = \"200 ms\"")};
+  for (const Links& hot : {Links{}, Links{1}, Links{1, 4}, Links{1, 4}, Links{1, 4}, Links{4}})
+    EXPECT_EQ(ring.next(), hot);
+}
+
+TEST(HotBuckets, OffTheListedPathsAreOnlyThoseBetweenTwoOthers) {
+  const std::string pairs = R"(background.pairs = [["e1", "e2"], ["e5", "e6"]])";
+  EXPECT_THAT(HotRing(pairs + load(0, 7, 90)).next(), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(HotRing(pairs + load(1, 4, 90) + load(3, 6, 90)).next(), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(HotRing(pairs + load(1, 3, 90) + load(3, 6, 90)).next(), ElementsAre(1, 5));
+}
+
+TEST(HotBuckets, AreAllIfAskedOrIfNothingIsToBeCopied) {
+  EXPECT_EQ(HotRing("background.hot = \"0 %\"" + load(1, 2, 1)).next().size(), 23U);
+  EXPECT_EQ(HotRing("").next().size(), 23U);
+}
+
+// The dishes could fill any link, so every bucket on their way is hot.
+TEST(HotBuckets, IncludeTheDetoursOfPacketsInFlightAtASlotsStart) {
+  const Network network{parse(kStarlink, R"(
+    time = {dilation = 150, epoch = "100 ms"}
+    handover.slot = "60 s"
+    background = {lead = "1 s", pairs = [["a", "b"]]}
+    terminal = {up_rate = "1 Tbit/s", down_rate = "1 Tbit/s"}
+    endpoints = [{name = "a", lat = 40, lon = -74}, {name = "b", lat = -33, lon = 151}]
+    terminals = [{name = "g", count = 2, lat = 0, lon = 0, radius = "1 km"}]
+    traffic = [{from = "g", to = "g", rate = "1 kbit/s", size = "64 B"}])")};
+  const Demand demand{network};
+  HotChooser chooser{network, demand};
+  const NodeId a = node(network, "a"), b = node(network, "b");
+  std::vector<NodeId> before;
+  size_t detours = 0;
+  for (const Epoch& epoch : first_epochs(network, 20)) {
+    const Slot& slot = *epoch.slot;
+    const std::shared_ptr<const HotBuckets> hot = chooser.choose(epoch, {});
+    const std::vector<NodeId> path = walk_route(network, slot, router_of(network, slot, a), b).routers;
+    before.push_back(path.front());
+    for (const NodeId router : std::exchange(before, path)) {
+      detours += std::ranges::count(path, router) == 0 ? 1 : 0;
+      for (const uint32_t link : walk_route(network, slot, router, b).links) EXPECT_EQ(hot->links[link], 1);
+    }
+    EXPECT_LT(std::ranges::count(hot->links, 1), std::ssize(slot.links) / 4);
+  }
+  EXPECT_GT(detours, 10U);
+}
+
+}  // namespace
+}  // namespace skein
