@@ -27,6 +27,7 @@ from harness.lead_cases import MS, RINGS, Packet, Settings, ring_packets, ring_s
 MOST_WAIT_OFF_MS, MOST_LOSS_OFF = 0.3, 1.0
 SHIFT_NS = 3000
 LATE = 4
+COLUMNS = ("from", "to", "fate", "wait_ns", "rough")
 # Percent of a narrow link: the background, the real flow, the endpoints' links; and whether the real flow
 # comes in bursts. With 45, only the real flow fills the link, or nothing does.
 RING_LOADS = [
@@ -83,7 +84,17 @@ def run(program: str, case: Case, table: Path, background: Settings) -> Outcome:
         file = scenario.write({**case.settings, "background": background}, Path(folder, "case.toml"))
         out = Path(folder, "out")
         done = subprocess.run(
-            [program, "run", str(file), "--offline", "--packets", str(table), "--out", str(out), *case.options],
+            [
+                program,
+                "run",
+                str(file),
+                "--offline",
+                "--packets",
+                str(table),
+                "--out",
+                str(out),
+                *case.options,
+            ],
             env={**os.environ, "XDG_DATA_HOME": folder},
             capture_output=True,
             text=True,
@@ -91,9 +102,11 @@ def run(program: str, case: Case, table: Path, background: Settings) -> Outcome:
         if done.returncode not in (0, LATE):
             sys.exit(done.stdout + done.stderr)
         verdict = json.loads((out / "summary.json").read_text())["verdict"]
-        rows = pandas.read_csv(out / "packets.csv", usecols=["from", "to", "fate", "wait_ns", "rough"])
+        rows = pandas.read_csv(out / "packets.csv", usecols=lambda name: name in COLUMNS)
     lost = rows["fate"] != "delivered"
-    rows = rows.assign(wait=rows["wait_ns"].mask(lost) / MS, loss=100 * lost, rough=100 * rows["rough"])
+    rows = rows.assign(
+        wait=rows["wait_ns"].mask(lost) / MS, loss=100 * lost, rough=100 * rows.get("rough", 0)
+    )
     return Outcome(verdict, rows.groupby(["from", "to"])[["wait", "loss", "rough"]].mean())
 
 
@@ -109,7 +122,9 @@ def compare(case: Case, arguments: argparse.Namespace) -> tuple[str, bool]:
         for way, program in itertools.product(arguments.ways, arguments.programs):
             if way == "shifted" and program != arguments.programs[0]:
                 continue
-            sent = write_table(case.packets, Path(folder, "later.csv"), SHIFT_NS) if way == "shifted" else table
+            sent = (
+                write_table(case.packets, Path(folder, "later.csv"), SHIFT_NS) if way == "shifted" else table
+            )
             verdict, found = run(program, case, sent, ways[way])
             off = (found - exact).abs()
             missed = int(((off["wait"] > MOST_WAIT_OFF_MS) | (off["loss"] > MOST_LOSS_OFF)).sum())
@@ -135,10 +150,15 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1, help="cases at once")
     arguments = parser.parse_args()
 
-    print("| case | way | program | verdict | worst wait, ms | worst loss, points | most rough, % | pairs off |")
+    print(
+        "| case | way | program | verdict | worst wait, ms | worst loss, points | most rough, % | pairs off |"
+    )
     print("|---" * 8 + "|")
     cases = (
-        case for name in arguments.cases for seed in arguments.seeds for case in cases_of(name, seed, arguments)
+        case
+        for name in arguments.cases
+        for seed in arguments.seeds
+        for case in cases_of(name, seed, arguments)
     )
     wrong = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:

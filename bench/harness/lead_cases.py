@@ -49,7 +49,13 @@ def ring_settings(ring: Ring, load_mbps: float, real_mbps: float = 1000, **traff
             {"name": f"g{k}", "count": 20, "lat": 0, "lon": 15 * k, "radius": "20 km"} for k in range(7)
         ],
         "traffic": [
-            {"from": f"g{a}", "to": f"g{b}", "rate": f"{load_mbps * share} Mbit/s", "size": "1200 B", **traffic}
+            {
+                "from": f"g{a}",
+                "to": f"g{b}",
+                "rate": f"{load_mbps * share} Mbit/s",
+                "size": "1200 B",
+                **traffic,
+            }
             for a, b, share in ring.background
         ],
         "events": [
@@ -90,7 +96,9 @@ def stand_ins(settings: Settings, span: range, seed: int, download_mbps: float) 
             pace(words[2], client, 1500, every)
             pace(client, words[2], 52, 2 * every)
         else:
-            size, every = (84, 20 * MS) if words[0] == "ping" else (1228, int(words[4].removesuffix("ms")) * MS)
+            size, every = (
+                (84, 20 * MS) if words[0] == "ping" else (1228, int(words[4].removesuffix("ms")) * MS)
+            )
             pace(client, words[-1], size, every)
             pace(words[-1], client, size, every)
     return packets

@@ -37,8 +37,8 @@ def figures(result, sender):
         ("mixed3", 90, 30, True),
         ("one", 45, 60, True),
         ("apart", 90, 40, True),
-        ("between", 110, 40, True),
-        ("knock-on", 110, 40, True),
+        ("between", 110, 60, True),
+        ("knock-on", 110, 60, True),
     ],
 )
 def test_each_pair_waits_and_loses_as_in_the_exact_model(skein, name, load, real, lists):

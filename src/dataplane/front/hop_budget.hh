@@ -11,8 +11,7 @@ namespace skein {
 class HopBudget {
  public:
   // With every bucket hot, it limits nothing.
-  explicit HopBudget(const Background& background)
-      : is_exact_(background.hot == 0 || std::getenv("NO_REACH")) {}
+  explicit HopBudget(const Background& background) : is_exact_(background.hot == 0) {}
 
   void adopt(const Epoch& epoch, const HotSet& hot);
   // The course with which a copy starts that reaches its router now. One that may meet other routes keeps its

@@ -7,10 +7,11 @@ namespace skein {
 
 void read_background(Reading& reading) {
   if (!reading.top.has("background")) return;
-  Section& section = reading.top.table("background", {"sample", "lead", "hot"});
+  Section& section = reading.top.table("background", {"sample", "lead", "hot", "pairs"});
   Background& background = reading.scenario.background;
   background.sample = section.number("sample", Background::kLeastSample, 1, 1);
   read_lead(section, background);
+  read_talking_pairs(reading, section);
 }
 
 }  // namespace skein
