@@ -79,6 +79,56 @@ On 32 cores of an EPYC guest, from a fresh clone:
 **Wrong guess:** that `nice -n 19` keeps the seeded tests out of the way. A hundred such threads outweighed a build at nice 10, and ASan's took 460 s in place of 379. TSan's three longest, which need 160 s alone, took 887 s of the 900 that a test is allowed. So there is one for each two cores again, and only a hang reaches their limit, now an hour.
 The aim of 15 minutes needs TSan's tests to do less work.
 
+## A second try at 15 minutes
+
+By 0.5.1 CI took 24 to 27 minutes again. The system tests had doubled to 2,600, and had been given the machine to themselves.
+**The aim is still missed.** The changes below should save 2 to 4 minutes. That is an estimate: they were measured in pieces, on a Xeon guest at a load of 60 to 300.
+
+These processor times are from a cold run on that busy machine. They are perhaps half as high again as on an idle one.
+
+| work | processor minutes | |
+|---|---|---|
+| The plain build | 22 | With some hits in ccache |
+| TSan's build | 54 | |
+| ASan's build | Over 127 | Stopped with nine tenths of its steps done |
+| The build on Debian 13 | 31 | Never cached |
+| Lint | Over 63 | Stopped too |
+| TSan's unit tests | 32 | |
+| TSan's seeds | About 190 | From a sample: 26 s for each of the oracle's 440 tests |
+| The plain seeds | 48 | Half of it is probably polling, as below |
+| System tests | Leases of about 300 | 31 or 32 cores were leased until the last 10 s. skein's own processes used about half of a core for each test |
+
+Even at two thirds of these figures, what comes before the system tests fills 32 cores for over 10 minutes, and the system tests take 10 more.
+So no order of the stages gives 15 minutes unless work runs beside the tests that use the clock.
+
+| change | gains by itself |
+|---|---|
+| The plain build and its unit tests run beside the other builds | They had the machine for 124 s, and used about a third of it. So about 80 s |
+| Only parallel work has the lowest priority | All of lint and of the Debian step had it. Behind the builds, lint had used 94 s of processor time in its first 9 minutes, on formatters, and the Debian step was still installing packages. Both began their real work late. The gain on an idle machine is not measured |
+| The tests that need idle cores have a process for every four cores, and the largest come last | With 32 processes they raced for cores in any order, and the two that own the machine emptied it twice. An estimated 20 s |
+| One boot of QEMU for four tests | Three boots, each 20 s of four leased cores: 8 s of CI |
+| A login that hangs is given up under `faketime` | 62 s became 7: 2 s of CI. The program has no switch, and its real limit is still the one tested |
+| One call of `dpkg-query` | 2.3 s became 0.1, at the start of six steps in a row |
+
+**Wrong guess:** that time-outs which tests sit out are a large part. A core for a minute is 2 s of CI. All of `DiskWatch::kPatience` is 20 s in each of five tests, or 6 s of CI.
+Shortening it would change the timing of fault tests, and need a switch in the program, so it stays. Runs of a fixed length are as small, one by one, and stay too.
+
+| not taken | would gain | why not |
+|---|---|---|
+| Seeds at idle priority beside the system tests | Up to 5 minutes | `nice` does not protect the tests. Each command has a session of its own, and Linux shares a core by sessions first. skein also counts such work when it asks how busy its cores are. It needs many whole runs on a quiet machine to show that it is harmless. One run beside a load of 60 to 100 did have no failure of timing |
+| A mark for system tests with no clock, to run them beside the builds | About a minute | 934 sampled tests with no real-time run took 2,600 s and used 1,300. Their hosts still have time-outs of 2 s |
+| No `_GLIBCXX_ASSERTIONS` under TSan | 3 to 7% of three samples | Too little for a check. The guess was 20% |
+| A timer slack of 500 µs for the seeds | 3% under TSan | Workers set their own |
+| Each seeded test on one core | 9 to 25% plain, 11% under TSan | Its threads would no longer run at the same time |
+| The plain model without TSan's checks | Up to 12% of TSan's seeds | The linker could keep its unchecked copy of an inline function for the engine |
+| Making the oracle's engines once, where they move | 1% | |
+| Clang for ASan | 66 s for one unit, against about 105 | Its UBSan has other checks, so every test must first be run under it |
+| Less garbage collection in ASan's build | 91 s for that unit | 1.9 GB in place of 1.2, with six steps compiling at once |
+| Only the best instruction set in `DenseOracle` under TSan | Over half of three tests, one of which takes 355 s | The test means to do that, but asks for `__SANITIZE_THREAD__`, which Clang 14 does not define. Mending that takes comparisons out of CI |
+
+**A starved seed wastes its share.** Twelve of the oracle's tests on four cores took 21 to 28 s of processor time, and 49 s behind busy processes of higher priority.
+Threads that wait for a starved one go on polling. That would eat into any gain from running seeds beside the system tests.
+
 ## The quick tests on two cores
 
 On two cores that other work shared, with no cache, the build took 14.5 minutes, the unit tests 1.8 and the first seeds 3.4. The quick system tests had done 55% in 4.7 minutes when the run was stopped. That points to about 29 minutes in all, and a whole run on two idle cores is still to be timed.
