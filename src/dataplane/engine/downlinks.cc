@@ -252,6 +252,10 @@ void Downlinks::book_held(const Epoch& epoch) {
   held_windows_.clear();
 }
 
+void Downlinks::end_copies(std::span<TimedPacket> packets, const Slot& slot) {
+  for (TimedPacket& one : follow_terminals(packets, slot)) fates_.buffers().give_back(std::move(one.packet));
+}
+
 void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start) {
   if (window_start < epoch.slot->start + handoff_time_ && epoch.slot->number > 0) [[unlikely]] {
     packets = hold_for_new_links(packets, epoch, window_start);

@@ -30,6 +30,9 @@ class Downlinks {
   }
   // Once for each window, with its packets in order, as Exit::kDown holds them.
   void book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start);
+  // In the front, in place of that. No real packet shares these links, so a copy ends here, unless it follows
+  // its terminal to another satellite.
+  void end_copies(std::span<TimedPacket> packets, const Slot& slot);
 
   void add_to(Census& census) const {
     for (size_t at = 0; at < held_.size(); ++at) census.add(held_[at].packet);

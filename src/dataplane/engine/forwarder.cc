@@ -100,12 +100,6 @@ std::span<TimedPacket> Forwarder::end_beside_servers(std::span<TimedPacket> land
 }
 
 void Forwarder::send_leavers(RunTime window_start) {
-  // No real packet shares a synthetic terminal's link.
-  if (my_.desk != nullptr) {
-    for (TimedPacket& one : std::span<TimedPacket>{leavers_[Exit::kDown]})
-      my_.fates.buffers().give_back(std::move(one.packet));
-    leavers_[Exit::kDown].clear();
-  }
   const std::span<TimedPacket> relayed = end_beside_servers(leavers_[Exit::kGateway]),
                                going_down = leavers_[Exit::kDown];
   const Nanos relay_delay = my_.setup.network.scenario().gateway.delay;
@@ -116,16 +110,21 @@ void Forwarder::send_leavers(RunTime window_start) {
   if (const Forks* const forks = slot_->routes.forks) {
     for (const TimedPacket& one : relayed) ForkChooser::prefetch(*forks, one.packet, keys_);
   }
-  for (const TimedPacket& one : going_down) downlinks_.prefetch(one.packet);
+  if (my_.desk == nullptr) {
+    for (const TimedPacket& one : going_down) downlinks_.prefetch(one.packet);
+  }
   my_.dispatcher.send_to_satellites(leavers_[Exit::kHome], *slot_);
   my_.dispatcher.send_to_satellites(leavers_[Exit::kAway], *slot_);
   for (TimedPacket& one : leavers_[Exit::kDestination]) end_at_gateway(std::move(one.packet), one.time);
   my_.dispatcher.send_from_gateways(relayed, *slot_);
-  if (my_.desk == nullptr)
+  if (my_.desk != nullptr) {
+    downlinks_.end_copies(going_down, *slot_);
+  } else {
     downlinks_.book_all(my_.cells != nullptr
                             ? my_.cells->send_down(going_down, my_.cursor, *slot_, window_start)
                             : going_down,
                         *epoch_, window_start);
+  }
   for (Batch<TimedPacket>& list : leavers_.by_exit) list.clear();
   if (leavers_.refused.size() != 0) drop_refused();
   for (TimedPacket& one : std::span<TimedPacket>{leavers_.lost})
