@@ -24,8 +24,6 @@ struct BucketSummary {
   TickTime busy_until{};
 };
 
-// A wait that is longer than this, at a cold bucket, makes a real packet rough.
-inline constexpr Nanos kNoticeableWait = std::chrono::microseconds{250};
 inline constexpr Nanos kSummaryEvery = std::chrono::milliseconds{10};
 
 // All that the background tells the front, a millisecond to a page. Each worker writes a ring of pages, and

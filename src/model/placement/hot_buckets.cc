@@ -8,6 +8,8 @@
 #include <ranges>
 #include <utility>
 
+#include "model/topology/link_rates.hh"
+
 namespace skein {
 namespace {
 
@@ -22,13 +24,18 @@ const bool kOnPaths = tries("on-paths"), kEverywhere = tries("everywhere"), kNoB
 constexpr double kDeviations = 3;
 // A cold bucket adds no wait for synthetic packets. Those of one pair's cold buckets may add up to this.
 constexpr double kMostUnseenWaitS = 100e-6;
-// A queue that is counted in packets has no limit in time.
+// Beyond this, a backlog is left to the summaries.
 constexpr Nanos kLongestDrain = std::chrono::seconds{2};
 constexpr double kMostLoad = 0.95;
 
 // For Poisson arrivals, by Pollaczek and Khinchine's formula. Requires that the bucket is not full.
 double mean_wait_s(const Offer& offer, double real_bps, double rate_bps) {
   return offer.bits_squared / (2 * rate_bps * (rate_bps - offer.bps - real_bps));
+}
+
+// Whether its backlog passes that for over one packet in 20,000: ten times the mean wait of those that wait.
+bool may_hold(std::chrono::duration<double> backlog, const Offer& offer, double real_bps, double rate_bps) {
+  return 10 * mean_wait_s(offer, real_bps, rate_bps) > backlog.count() * offer.bps / rate_bps;
 }
 
 // Clears the candidates that no sampled flow brings packets to from a hot bucket, even by way of other
@@ -117,10 +124,19 @@ Limiter HotChooser::limiter_of(const Epoch& epoch, uint32_t bucket) const {
                                         : epoch.link_limiter(bucket - network_.satellites());
 }
 
-bool HotChooser::may_fill(const Offer& offer, double real_bps, double rate_bps) const {
-  const double bps = offer.bps + real_bps;
-  return bps >= network_.scenario().background.hot * rate_bps ||
-         bps + (kNoBursts ? 0 : kDeviations) * std::sqrt(offer.bps_variance) >= rate_bps;
+// A summary of such a queue does not tell how long it is.
+bool HotChooser::is_managed(const Epoch& epoch, uint32_t bucket) const {
+  const Link ends = bucket < network_.satellites() ? Link{NodeId{bucket}, NodeId{bucket}}
+                                                   : epoch.slot->links[bucket - network_.satellites()];
+  return !router_management(network_, epoch, ends.from, ends.to).is_tail_drop();
+}
+
+bool HotChooser::may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const {
+  const double bps = offer.bps + real_bps, rate_bps = limiter.rate_bps();
+  if (bps >= network_.scenario().background.hot * rate_bps) return true;
+  if (bps + (kNoBursts ? 0 : kDeviations) * std::sqrt(offer.bps_variance) >= rate_bps) return true;
+  // No summary would show that a short queue drops packets.
+  return may_hold(limiter.queue, offer, real_bps, rate_bps);
 }
 
 void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
@@ -133,13 +149,15 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
     for (const uint32_t bucket : way.buckets) {
       if (is_hot[bucket] != 0) continue;
       Offer offer = forecast_.offers()[bucket];
+      if (offer.bps == 0) offer = unseen;
       offer.bps_variance += unseen.bps * unseen.bps;
-      offer.bits_squared = std::max(offer.bits_squared, unseen.bits_squared);
-      const double rate_bps = limiter_of(epoch, bucket).rate_bps();
-      if (may_fill(offer, real_bps[bucket], rate_bps)) {
+      const Limiter limiter = limiter_of(epoch, bucket);
+      if (may_fill(offer, real_bps[bucket], limiter) ||
+          (!kNoWaits && may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps())) ||
+          (offer.bps > 0 && is_managed(epoch, bucket))) {
         is_hot[bucket] = 1;
       } else {
-        waits.emplace_back(mean_wait_s(offer, real_bps[bucket], rate_bps), bucket);
+        waits.emplace_back(mean_wait_s(offer, real_bps[bucket], limiter.rate_bps()), bucket);
       }
     }
     std::ranges::sort(waits);
@@ -156,7 +174,7 @@ void HotChooser::mark_off_paths(const Epoch& epoch, Marks& is_hot) const {
   Marks is_busy(is_hot.size());
   for (uint32_t bucket = 0; bucket < is_busy.size(); ++bucket) {
     const Offer& offer = forecast_.offers()[bucket];
-    if (offer.bps > 0 && may_fill(offer, 0, limiter_of(epoch, bucket).rate_bps())) is_busy[bucket] = 1;
+    if (offer.bps > 0 && may_fill(offer, 0, limiter_of(epoch, bucket))) is_busy[bucket] = 1;
   }
   if (!network_.scenario().talking_pairs.empty() && !kEverywhere) {
     Marks is_copied_at = is_hot;

@@ -9,6 +9,9 @@
 
 namespace skein {
 
+// A real packet that meets more backlog than this at a cold bucket is rough.
+inline constexpr Nanos kNoticeableWait = std::chrono::microseconds{250};
+
 // One epoch's. By satellite, and by link of the epoch's slot.
 struct HotBuckets {
   std::vector<uint8_t> satellites, links;          // 1 if hot.
@@ -34,7 +37,8 @@ class HotChooser {
   using Marks = std::vector<uint8_t>;
 
   Limiter limiter_of(const Epoch& epoch, uint32_t bucket) const;
-  bool may_fill(const Offer& offer, double real_bps, double rate_bps) const;
+  bool is_managed(const Epoch& epoch, uint32_t bucket) const;
+  bool may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const;
   void mark_on_paths(const Epoch& epoch, Marks& is_hot) const;
   void mark_off_paths(const Epoch& epoch, Marks& is_hot) const;
   void carry_over(const Slot& slot);

@@ -12,6 +12,9 @@ namespace {
 
 // Where routes fork, a pair's way is that of so many flows.
 constexpr uint64_t kFlowsOfPair = 32;
+// A receiver's link does not slow its packets in the sky, but senders keep to its rate on average. At this
+// rate, the 64 kB that TCP sends at once leave no noticeable backlog.
+constexpr float kBurstBps = 2.1e9;
 
 double most_bps_of_link(const Network& network, const Epoch& epoch, NodeId endpoint, Direction direction) {
   if (network.is_server(endpoint)) return std::numeric_limits<float>::max();
@@ -88,7 +91,7 @@ std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
   };
   std::vector<float> sent = sum_links(&TalkingPair::from, Direction::kUp);
   const std::vector<float> taken = sum_links(&TalkingPair::to, Direction::kDown);
-  std::ranges::transform(sent, taken, sent.begin(), [](float a, float b) { return std::min(a, b); });
+  std::ranges::transform(sent, taken, sent.begin(), [](float a, float b) { return std::min(a, std::max(b, kBurstBps)); });
   return sent;
 }
 

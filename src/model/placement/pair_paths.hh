@@ -32,7 +32,7 @@ class PairPaths {
   void update(const Epoch& epoch);
 
   const std::map<TalkingPair, Way>& ways() const { return ways_; }
-  // For each bucket, the most that the pairs can send through it, by their own links' rates.
+  // For each bucket, the rate that it must spare for the pairs, by their own links' rates.
   std::vector<float> most_bps(const Epoch& epoch) const;
 
  private:

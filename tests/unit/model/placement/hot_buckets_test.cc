@@ -86,11 +86,21 @@ TEST(HotBuckets, CountWhatAPairCouldSendOnceItIsKnown) {
   EXPECT_THAT(HotRing(R"(background.pairs = [["e5", "e0"]])" + load(4, 5, 75)).next(), ElementsAre(4));
 }
 
-TEST(HotBuckets, CountAnEndpointsLinkOnce) {
+TEST(HotBuckets, CountEachSendersLinkOnce) {
   const std::string background = load(2, 3, 65);
   EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e0", "e5"}}), IsEmpty());
-  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e4"}}), IsEmpty());
+  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e4"}}), ElementsAre(2));
   EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e5"}}), ElementsAre(2));
+}
+
+TEST(HotBuckets, IncludeAShortQueueAndAManagedOne) {
+  const auto hot_with = [](std::string_view setting) {
+    const std::string event = fmt::format(R"(events = [{{at = "0 s", link = ["r/0/1", "r/0/2"], {}}}])", setting);
+    return HotRing(event + load(1, 3, 50)).next({{"e0", "e5"}});
+  };
+  EXPECT_THAT(hot_with(R"(queue = "1 ms")"), IsEmpty());
+  EXPECT_THAT(hot_with(R"(queue = "30 us")"), ElementsAre(1));
+  EXPECT_THAT(hot_with(R"(discipline = "fq_codel")"), ElementsAre(1));
 }
 
 TEST(HotBuckets, IncludeThoseThatBurstsMayFill) {
@@ -98,11 +108,12 @@ TEST(HotBuckets, IncludeThoseThatBurstsMayFill) {
               ElementsAre(1));
 }
 
-// At 60% and 1,500 B, with the pair's 10%, each link holds a packet for 120 us; at 20%, for 17.
+// Packets of 1,500 B come in clumps of 0.25 ms at any load. With 150 B, each link holds one for 15.6 us.
 TEST(HotBuckets, LeaveAPairNoNoticeableWaitAtColdOnes) {
-  constexpr std::string_view kLarge = "size = \"1500 B\"";
-  EXPECT_THAT(HotRing(load(1, 2, 60, kLarge) + load(2, 4, 20, kLarge)).next({{"e0", "e5"}}), ElementsAre(1));
-  EXPECT_EQ(HotRing(load(0, 7, 20, kLarge)).next({{"e0", "e7"}}).size(), 2U);
+  EXPECT_THAT(HotRing(load(1, 2, 20, "size = \"1500 B\"")).next({{"e0", "e5"}}), ElementsAre(1));
+  const std::string small = load(0, 7, 65, "size = \"150 B\"");
+  EXPECT_THAT(HotRing(small).next({{"e0", "e6"}}), IsEmpty());
+  EXPECT_EQ(HotRing(small).next({{"e0", "e7"}}).size(), 1U);
 }
 
 TEST(HotBuckets, FollowTrafficAndRatesAndStayHotUntilTheyHaveDrained) {
