@@ -54,6 +54,15 @@ def test_each_pair_waits_and_loses_as_in_the_exact_model(skein, name, load, real
     assert ahead.summary["real"]["rough"] == 0 and not ahead.summary["exact"]
 
 
+def test_a_short_queue_drops_packets_at_a_moderate_load(skein):
+    ring = RINGS["one"]
+    settings, packets = ring_settings(ring, 600, real_mbps=10), ring_packets(ring, 5, SPAN, seed=1)
+    settings["events"][0] |= {"rate": "1 Gbit/s", "queue": "1500 B"}
+    _, loss = figures(run(skein, settings, packets, {}), "e0")
+    assert loss > 5
+    assert figures(run(skein, settings, packets, listed(ring)), "e0")[1] == pytest.approx(loss, abs=1)
+
+
 def test_a_queue_that_an_unlisted_pair_fills_is_rough_until_the_pair_is_learnt(skein):
     ring = RINGS["one"]
     result = run(skein, ring_settings(ring, 45), ring_packets(ring, 60, SPAN, seed=1), LEAD, expect=LATE)

@@ -11,6 +11,7 @@ namespace skein {
 struct TalkingPair {
   NodeId from{}, to{};
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): it takes the 0 of a defaulted comparison for a pointer.
   auto operator<=>(const TalkingPair&) const = default;
 };
 
