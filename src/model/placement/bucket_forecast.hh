@@ -35,7 +35,6 @@ class BucketForecast {
     uint32_t sample = 0, bucket = 0;
   };
   std::span<const Passage> passages() const { return passages_; }
-  double weight(uint32_t sample) const { return samples_[sample].packets_per_s; }
   size_t samples() const { return samples_.size(); }
 
  private:

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstdio>
-#include <cstdlib>
-#include <cstring>
 #include <ranges>
 #include <utility>
 
@@ -12,13 +9,6 @@
 
 namespace skein {
 namespace {
-
-bool tries(const char* rule) {
-  const char* const rules = std::getenv("HOT_RULES");
-  return rules != nullptr && std::strstr(rules, rule) != nullptr;
-}
-const bool kOnPaths = tries("on-paths"), kEverywhere = tries("everywhere"), kNoBursts = tries("no-bursts"),
-           kNoWaits = tries("no-waits"), kNoReal = tries("no-real"), kNoLinger = tries("no-linger");
 
 // A bucket may fill if its load comes within so many standard deviations of its rate.
 constexpr double kDeviations = 3;
@@ -80,7 +70,7 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
 
   Marks is_hot(hot_until_.size(), is_all_hot_ ? 1 : 0);
   mark_on_paths(epoch, is_hot);
-  if (!kOnPaths) mark_off_paths(epoch, is_hot);
+  mark_off_paths(epoch, is_hot);
 
   HotBuckets chosen;
   for (uint32_t bucket = 0; bucket < is_hot.size(); ++bucket) {
@@ -89,31 +79,11 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
       hot_until_[bucket] =
           epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
     }
-    if (kNoLinger && is_hot[bucket] != 0) hot_until_[bucket] = epoch.end;
     const bool is_satellite = bucket < network_.satellites();
     (is_satellite ? chosen.satellites : chosen.links).push_back(hot_until_[bucket] > epoch.start ? 1 : 0);
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
         .push_back(
             static_cast<float>(std::min(forecast_.offers()[bucket].bps / limiter.rate_bps(), kMostLoad)));
-  }
-  if (const char* const log = std::getenv("HOT_LOG")) {
-    std::vector<uint32_t> since(forecast_.samples());
-    std::vector<bool> met(forecast_.samples());
-    double all = 0, front = 0;
-    for (const auto& [sample, bucket] : forecast_.passages()) {
-      all += forecast_.weight(sample);
-      if (hot_until_[bucket] > epoch.start) {
-        front += forecast_.weight(sample) * (1 + std::exchange(since[sample], 0));
-        met[sample] = true;
-      } else if (met[sample]) {
-        ++since[sample];
-      }
-    }
-    FILE* const file = std::fopen(log, "a");
-    std::fprintf(file, "%d %.2f %td %.4f\n", !network_.scenario().talking_pairs.empty(),
-                 to_seconds(epoch.start.time_since_epoch()),
-                 std::ranges::count(chosen.links, 1) + std::ranges::count(chosen.satellites, 1), front / all);
-    std::fclose(file);
   }
   if (last_ == nullptr || *last_ != chosen) last_ = std::make_shared<const HotBuckets>(std::move(chosen));
   return last_;
@@ -134,14 +104,13 @@ bool HotChooser::is_managed(const Epoch& epoch, uint32_t bucket) const {
 bool HotChooser::may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const {
   const double bps = offer.bps + real_bps, rate_bps = limiter.rate_bps();
   if (bps >= network_.scenario().background.hot * rate_bps) return true;
-  if (bps + (kNoBursts ? 0 : kDeviations) * std::sqrt(offer.bps_variance) >= rate_bps) return true;
+  if (bps + kDeviations * std::sqrt(offer.bps_variance) >= rate_bps) return true;
   // No summary would show that a short queue drops packets.
   return may_hold(limiter.queue, offer, real_bps, rate_bps);
 }
 
 void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
-  std::vector<float> real_bps = paths_.most_bps(epoch);
-  if (kNoReal) std::ranges::fill(real_bps, 0);
+  const std::vector<float> real_bps = paths_.most_bps(epoch);
   const Offer& unseen = forecast_.unseen();
   std::vector<std::pair<double, uint32_t>> waits;
   for (const auto& [pair, way] : paths_.ways()) {
@@ -153,7 +122,7 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
       offer.bps_variance += unseen.bps * unseen.bps;
       const Limiter limiter = limiter_of(epoch, bucket);
       if (may_fill(offer, real_bps[bucket], limiter) ||
-          (!kNoWaits && may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps())) ||
+          may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps()) ||
           (offer.bps > 0 && is_managed(epoch, bucket))) {
         is_hot[bucket] = 1;
       } else {
@@ -163,7 +132,7 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
     std::ranges::sort(waits);
     double sum_s = 0;
     for (const auto& [wait_s, bucket] : waits) {
-      if ((sum_s += wait_s) > kMostUnseenWaitS && !kNoWaits) is_hot[bucket] = 1;
+      if ((sum_s += wait_s) > kMostUnseenWaitS) is_hot[bucket] = 1;
     }
   }
 }
@@ -176,7 +145,7 @@ void HotChooser::mark_off_paths(const Epoch& epoch, Marks& is_hot) const {
     const Offer& offer = forecast_.offers()[bucket];
     if (offer.bps > 0 && may_fill(offer, 0, limiter_of(epoch, bucket))) is_busy[bucket] = 1;
   }
-  if (!network_.scenario().talking_pairs.empty() && !kEverywhere) {
+  if (!network_.scenario().talking_pairs.empty()) {
     Marks is_copied_at = is_hot;
     for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) {
       if (hot_until_[bucket] > epoch.start) is_copied_at[bucket] = 1;

@@ -91,7 +91,8 @@ std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
   };
   std::vector<float> sent = sum_links(&TalkingPair::from, Direction::kUp);
   const std::vector<float> taken = sum_links(&TalkingPair::to, Direction::kDown);
-  std::ranges::transform(sent, taken, sent.begin(), [](float a, float b) { return std::min(a, std::max(b, kBurstBps)); });
+  std::ranges::transform(sent, taken, sent.begin(),
+                         [](float a, float b) { return std::min(a, std::max(b, kBurstBps)); });
   return sent;
 }
 

@@ -181,7 +181,7 @@ class Judge {
           Blame::Cause::kRough, "",
           "Real packets met queues that skein had not expected on their way. List the endpoints "
           "that talk in `background.pairs`, or if they are there, lower `background.hot`. With "
-"0 %, no packet is rough."};
+          "0 %, no packet is rough."};
     }
     add(Verdict::kLate, fmt::format("{} of {} packets from {} to {} were rough ({:.3g}%){}", share.rough,
                                     share.total, node_name(header_, ends.first),

@@ -95,7 +95,8 @@ TEST(HotBuckets, CountEachSendersLinkOnce) {
 
 TEST(HotBuckets, IncludeAShortQueueAndAManagedOne) {
   const auto hot_with = [](std::string_view setting) {
-    const std::string event = fmt::format(R"(events = [{{at = "0 s", link = ["r/0/1", "r/0/2"], {}}}])", setting);
+    const std::string event =
+        fmt::format(R"(events = [{{at = "0 s", link = ["r/0/1", "r/0/2"], {}}}])", setting);
     return HotRing(event + load(1, 3, 50)).next({{"e0", "e5"}});
   };
   EXPECT_THAT(hot_with(R"(queue = "1 ms")"), IsEmpty());
