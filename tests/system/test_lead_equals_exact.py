@@ -111,7 +111,8 @@ def random_world(draw):
 
 
 # In 13, packets that wait in a satellite's own bucket follow their terminals through a handover.
-@pytest.mark.parametrize("seed", [*range(11), 13])
+# In 166, load along a pair's path does not.
+@pytest.mark.parametrize("seed", [*range(10), 13, 166])
 def test_a_random_world(skein, seed):
     draw = random.Random(seed)
     settings = random_world(draw)

@@ -116,6 +116,7 @@ bool Downlinks::has_left(const Slot& slot, const Packet& packet, RunTime enters)
   LinkOutlook link{cursor_, packet.course.node(), packet.to(), enters, {}};
   if (packet.course.hops() >= kMaxHops - 1 || link.is_cut(slot.end, enters)) return false;
   const uint32_t terminal = network_.terminal_of(packet.to());
+  if (terminal < network_.endpoints()) return false;  // Load along a pair's path ends beside its endpoint.
   for (RunTime time = enters - handoff_time_; time >= slot.end;) {
     const Slot& later = *cursor_.links_at(time).slot;
     if (later.satellite_of[terminal] != packet.course.node()) return true;

@@ -1,0 +1,85 @@
+# A lead, and a front for the real packets
+
+**Problem.** Every thread of a host was in lockstep with the clock. So one stall made every real packet late, and threads had to be half idle to absorb bursts. On 16 cores a host carried in real time 0.55 of its offline rate on Halyard, and 0.15 on Mainsail. No exact design hides a stall: a real packet is unknown until it is sent, and a release cannot be taken back.
+
+**Choice.** With `background.lead`, the open-loop packets run ahead and never see a real one. A second engine of one worker, the front, has the real packets and copies of the background that they meet. [Its README](../src/dataplane/front/README.md) has the rules.
+
+## What the front is given
+
+A spike replayed dumps of offline runs through ten kinds of front. Its rings had links of 100 Mbit/s with 20 ms queues, a background of 45 to 110%, and a real flow of 20 to 60%. Cells are the worst errors, in points of loss and ms of mean delay, for one seed.
+
+| the front | background crosses | it follows through 2 or 3 bottlenecks | two real flows, apart |
+|---|---|---|---|
+| Is the exact model, with real packets 3 µs later: the noise | -0.9, 0 | -0.2, 0 | -0.9, +0.1 |
+| Books each bucket alone | 0, 0 | +75, +39 | +79, -8.7 |
+| Carries changed times and drops to the next bucket | 0, 0 | 0, 0 | +79, -8.7 |
+| Forwards all that it is given, even what the background dropped | 0, 0 | 0, 0 | 0, 0 |
+| Has sums of 1 ms, as fluid | -27, +1.2 | -11, +40 | -17, +4.0 |
+| Has those redrawn as packets | -1.0, -0.1 | +16, +40 | -13, +3.9 |
+| Only reads the background's backlog | -48, -59 | -34, -20 | -45, -20 |
+| Books alone, with real packets in the background 250 ms later | 0, 0 | +9.5, +30 | +1.2, -0.2 |
+| Has a summary of each bucket every 10 ms | +10, +0.9 | +24, +40 | -17, +4.0 |
+| **Forwards at buckets over 80%, and has summaries of the rest** | 0, -0.1 | +0.3, +0.1 | -3.8, +0.3 |
+
+Real paths see 15 to 27% of all hops, so to forward at all of them is no small job. Only about ten buckets of either benchmark are over 80% full. The last row's 3.8 points came from packets that took their recorded time between two hot buckets. Here the front carries them all the way.
+
+## What was built differently from the plan
+
+| plan | built | why |
+|---|---|---|
+| Summaries with each bucket's offered and dropped bytes | Only a backlog, and only where it is over 0.25 ms. The load is the forecast's | Counting for links makes hops a third slower. A bucket that could hold a noticeable wait is hot, so a summary only has to tell that the forecast was wrong |
+| A clock for the background, a lead ahead | None: it may run a lead past the front's progress | Offline and real time are then one rule, the feed's ring has a bound, and a learnt pair counts from a fixed time. The front is never ahead of the clock, so the background is never more than a lead ahead of it |
+| A log of the pairs that were learnt | None | They follow from the packets |
+| The copy made in the vector loop | A pass before it, which reads one byte for a packet | The hop's code is untouched |
+| A second timeline for the front | One, shared. The front ignores who runs what | Slots would be built twice |
+
+Only reading a backlog, the seventh row, misses a bucket that real load overfills, and so would not mark its packets as rough. Hence a real packet takes 1/(1 - load) of its time at a cold bucket.
+
+## With every bucket hot
+
+`test_lead_equals_exact.py` compares each real packet's row and hops with the exact model's. Seven rings agree to the nanosecond. So do random worlds with handovers, outages, managed queues, splitting, loss on links, oversize packets, logged changes and load along a path. A real-time run with real programs equals its replay, and its `replay --exact`.
+
+The first twelve random worlds all agreed, and were not enough. Two of the next 200 did not:
+
+- The front ended every copy at its last satellite. But a packet that waits in that satellite's own bucket through a handover follows its terminal, and real packets meet it at the next satellite.
+- With that mended, load along a pair's path followed its endpoint too, which it does not in the model.
+
+## With hot buckets chosen ahead
+
+These are the first chooser's figures, from `bench/lead_error.py`, with a lead of 1 s and seeds 1 to 3. A ring ran for 6 s, in nine shapes and at six loads, and a benchmark for 3 s. Errors are those of the worst pair.
+
+| case | pairs | runs | mean wait, ms | loss, points |
+|---|---|---|---|---|
+| Rings | listed | 142 `valid` | 0.10 | 0.34 |
+| | | 20 `late` | 0.17 | 0 |
+| | learnt | 73 `valid` | 0.11 | 0.34 |
+| | | 89 `late` | 13 | 13 |
+| Halyard at scale 1 | either | 6 `valid` | 0.15 | 1.2 |
+| Mainsail at 0.02 | listed | 2 `valid`, 1 `late` | 0.05 | 3.9 |
+| | learnt | 1 `valid` | 0.67 | 2.3 |
+| | | 2 `late` | 6.1 | 15 |
+
+No `valid` ring was off. A learnt pair is rough for its first lead, which is a sixth of such a short run. The listed rings that were `late` had a cold link of 100 Mbit/s, where real packets waited for each other. The benchmarks missed the aim of 1 point in up to 5 of their 42 or 400 pairs. In 3 s a ping has 130 packets, so one of them is 0.8 points, and these runs cannot tell error from noise.
+
+## Cost
+
+Halyard at scale 1, offline for 4 s on one worker, with 104,000 real packets and no list of pairs. These are `perf`'s samples, from one run each, on a machine with a load of 200.
+
+| | share of the background worker's time |
+|---|---|
+| The pass that makes copies | 6.5% |
+| Summaries | 0.9% |
+| Choosing hot buckets | 0.3% |
+| The front's thread, outside the kernel, if it carries every copy to its end | 26% |
+| The same, if a copy ends after its last hot bucket | 21% |
+
+So feeding the front costs the workers about 8%. Looking up where a copy may end is a quarter of the front's time, and has no prefetch yet.
+
+With no lead, Halyard's digest is that of 0.5.1. One second of it took 12.3, 13.1 and 12.9 s of the processor before, and 12.6, 13.3 and 13.5 s with the front's code, side by side on that busy machine. That is 3%, and within the spread of either. No real-time rate was measured.
+
+In real time, a test stops every worker for 0.5 s. With a lead of 2 s no real packet is 100 ms late. With one of 50 ms the run is `late`, says that the lead was used up, and still equals its replay.
+
+## Not built
+
+- **Several hosts.** The feed's pages would go in frames, and the front's progress and pairs back. The front's host needs every row of the routes.
+- **Cells, users that back off, controllers, `record.loads`, `record.buckets`, a sample and live changes** are refused. Changes in the scenario's own log work.
