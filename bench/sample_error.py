@@ -5,6 +5,7 @@
 
 The packets stand for the scenario's irtt calls and iperf3 downloads. It prints how far each sample's pairs
 are from the whole load's, in mean wait and in loss: the mean over the pairs, and the worst.
+Which packets a full queue drops is chance, so --control shows how far the whole load is from itself.
 """
 
 import argparse
@@ -49,13 +50,13 @@ def flows_of(scenario: Path, download_bps: float) -> Iterator[Flow]:
             yield Flow(download[1], app["on"], 1500, download_bps / 8 / 1500)
 
 
-def write_table(file: Path, flows: list[Flow], seconds: float) -> None:
+def write_table(file: Path, flows: list[Flow], seconds: float, later_ns: int = 0) -> None:
     """Each flow has Poisson gaps."""
     draw, rows = random.Random(7100), []
     for flow in flows:
         time = MARGIN_S
         while (time := time + draw.expovariate(flow.packets_per_s)) < seconds - MARGIN_S:
-            rows.append((round(time * 1e9), flow.sender, flow.receiver, flow.size))
+            rows.append((round(time * 1e9) + later_ns, flow.sender, flow.receiver, flow.size))
     with file.open("w", newline="") as out:
         csv.writer(out).writerows([("sent_ns", "from", "to", "bytes"), *sorted(rows)])
 
@@ -81,7 +82,8 @@ def describe(whole: Pairs, sampled: Pairs) -> str:
         worst = max(errors, key=lambda pair: abs(errors[pair]))
         texts.append(
             f"{statistics.fmean(map(abs, errors.values())):.3f} {unit} "
-            f"(bias {statistics.fmean(errors.values()):+.3f}, worst {errors[worst]:+.2f} on {whole[worst][at]:.2f})"
+            f"(bias {statistics.fmean(errors.values()):+.3f}, "
+            f"worst {errors[worst]:+.2f} on {whole[worst][at]:.2f})"
         )
     return "; ".join(texts)
 
@@ -95,12 +97,14 @@ def main() -> None:
     parser.add_argument("--sample", nargs="+", default=["0.05"])
     parser.add_argument("--download", type=float, default=72, metavar="MBIT_S", help="each download's rate")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--control", action="store_true", help="also send every packet 0.1 ms later")
     given = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         table, result = Path(folder) / "packets.csv", Path(folder) / "result"
-        write_table(table, list(flows_of(given.scenario, given.download * 1e6)), given.seconds)
+        flows = list(flows_of(given.scenario, given.download * 1e6))
 
-        def run(seed: int, sample: str) -> Pairs:
+        def run(seed: int, sample: str, later_ns: int = 0) -> Pairs:
+            write_table(table, flows, given.seconds, later_ns)
             shutil.rmtree(result, ignore_errors=True)
             command = [given.program, "run", given.scenario, "--offline", "--packets", table, "--out", result]
             for setting in f"duration={given.seconds}s", f"seed={seed}", *given.set:
@@ -114,6 +118,8 @@ def main() -> None:
             whole = run(seed, "1")
             wait_ms, loss = (statistics.fmean(column) for column in zip(*whole.values()))
             print(f"seed {seed}: the mean of {len(whole)} pairs waits {wait_ms:.2f} ms and loses {loss:.2f}%")
+            if given.control:
+                print(f"  the control is off by {describe(whole, run(seed, '1', 100_000))}", flush=True)
             for sample in given.sample:
                 print(f"  sample {sample} is off by {describe(whole, run(seed, sample))}", flush=True)
 

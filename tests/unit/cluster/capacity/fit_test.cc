@@ -35,6 +35,22 @@ TEST(Fit, PlansTheThreadsThatARunWould) {
   }
 }
 
+TEST(Fit, AdvisesASampleThatFitsAndIsAllowed) {
+  const std::vector rooms{room_with(4)};
+  Overrides heavy{.scale = 300};
+  const Fit fit = preview_of(heavy, rooms).fit;
+  ASSERT_TRUE(fit.sample) << fit.remedy();
+  EXPECT_THAT(fit.remedy(), testing::StartsWith("--sample 0."));
+  heavy.background["sample"] = std::to_string(*fit.sample);
+  const Fit sampled = preview_of(heavy, rooms).fit;
+  EXPECT_TRUE(sampled.fits());
+  EXPECT_LT(sampled.headroom, 2);
+
+  const Fit managed = preview_of({{"isl.discipline=codel"}, 300}, rooms).fit;
+  EXPECT_FALSE(managed.sample);
+  EXPECT_THAT(managed.remedy(), HasSubstr("tail_drop"));
+}
+
 TEST(Fit, ALightLoadFitsOneWorker) {
   const Preview preview = preview_of({});
   EXPECT_TRUE(preview.fit.fits());

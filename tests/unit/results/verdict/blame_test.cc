@@ -111,6 +111,18 @@ TEST(Blame, ThreadsThatWereFullWhileRealPacketsWereLateAreTheCause) {
   }
 }
 
+TEST(Blame, AdvisesASampleOnlyIfOneIsAllowedThatWouldDo) {
+  const auto advice = [](double sample, double least) {
+    FakeRun run(1, [&](RunHeader& header) { header.background.sample = sample, header.least_sample = least; });
+    fill(run, {{.for_workers = 500ms, .busiest_load = 1}}).end_all();
+    return run.merge().blame.value().text;
+  };
+  EXPECT_THAT(advice(1, 0.024), HasSubstr("`--sample 0.3`"));
+  EXPECT_THAT(advice(0.05, 0.024), HasSubstr("`--sample 0.024`"));
+  EXPECT_THAT(advice(0.024, 0.024), testing::EndsWith("busy. Add cores or hosts."));
+  EXPECT_THAT(advice(1, 1), testing::EndsWith("busy. Add cores or hosts."));
+}
+
 TEST(Blame, HostsThatOnlyWaitForEachOtherHaveASlowNetwork) {
   Waits first = waiting_for(1, 900ms);
   first.for_workers = 50ms;

@@ -1,0 +1,108 @@
+"""A sample of the synthetic load gives real packets what the whole load does."""
+
+import json
+import math
+import random
+import statistics
+
+import pytest
+from support.offline import MS, Packet, send, world
+from support.program import BAD_INPUT
+
+RATE = 400e6  # Of the one satellite that everything passes.
+
+
+def busy_satellite(load, size=250, sample=1, **more):
+    """Synthetic packets come to it as a Poisson stream, and no other bucket holds any up."""
+    fast = {"rate": "1 Tbit/s"}
+    settings = {
+        "satellite": {"rate": f"{RATE} bit/s", "queue": "20 ms"},
+        "isl": fast,
+        "gateway": fast | {"antennas": 1},
+        "terminal": {"up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"},
+        "terminals": [{"name": "homes", "count": 50, "lat": 48, "lon": 8, "radius": "1 km"}],
+        "traffic": [{"from": "gateway", "to": "homes", "rate": f"{load * RATE} bit/s", "size": f"{size} B"}],
+        "background": {"sample": sample},
+        "record": {},
+    }
+    return world({"lat": 48, "lon": 8}, **settings | more)
+
+
+def probes(seconds, count=3000):
+    draw = random.Random(71)
+    return [Packet(draw.randrange(100 * MS, round(seconds * 1e9) - 10 * MS), "v", "a", 40) for _ in range(count)]
+
+
+def mean_wait_s(result):
+    return statistics.fmean(row["wait_ns"] for row in result.packets if row["fate"] == "delivered") / 1e9
+
+
+def loss(counts):
+    return counts["queue_full"] / counts["offered"]
+
+
+@pytest.mark.parametrize("load, size, sample", [(0.9, 250, 0.05), (0.95, 100, 0.02), (0.8, 1500, 0.3)])
+def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, size, sample):
+    """Less the part of a lump that was sent in idle time. Below one lump, P(backlog <= x) = (1 - load) e^(rate x)."""
+    settings = busy_satellite(load, size, sample, duration="60 s")
+    own = 8 * size / RATE
+    lump = own / sample
+    spared = lump - own - (1 - load) * math.expm1(load / lump * (lump - own)) * lump / load
+    expected = load * lump / (2 * (1 - load)) - spared
+    probes_own = 8 * 40 / RATE
+    assert mean_wait_s(send(skein, settings, probes(60))) - probes_own == pytest.approx(expected, rel=0.15)
+
+    (path,) = [p for p in skein("check", skein.write(settings), "--json", "--offline").json()["paths"] if p["to"] == "a"]
+    assert path["lump_wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.05)
+
+
+def test_a_sampled_packet_takes_only_its_own_time_on_idle_links(skein):
+    settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "20 Mbit/s"})
+    whole, sampled = (skein.run(settings, "--offline", "--sample", k).summary["synthetic"] for k in (1, 0.3))
+    assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)  # A lump adds 1.5 ms.
+
+
+@pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
+def test_an_overload_loses_and_delays_as_much_as_the_whole_load(skein, size, sample):
+    whole, sampled = (send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4)) for k in (1, sample))
+    assert loss(sampled.summary["real"]) == pytest.approx(0.2, abs=0.03)
+    assert loss(sampled.summary["synthetic"]) == pytest.approx(loss(whole.summary["synthetic"]), abs=0.01)
+    assert mean_wait_s(sampled) == pytest.approx(mean_wait_s(whole), abs=0.0005)
+    offered = [result.summary["synthetic"]["offered"] for result in (whole, sampled)]
+    assert offered[1] == pytest.approx(sample * offered[0], rel=0.02)
+
+
+def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
+    """Each home sends three times what its uplink takes."""
+    traffic = [{"from": "homes", "to": "gateway", "rate": "300 Mbit/s", "size": "100 B"}]
+    terminal = {"up_rate": "2 Mbit/s", "down_rate": "2 Mbit/s"}
+    settings = busy_satellite(0, traffic=traffic, terminal=terminal, record={"loads": True})
+    whole, sampled = (skein.run(settings, "--offline", "--sample", k) for k in (1, 0.07))
+    for table in "loads", "nodes":
+        for column in "packets", "bytes":
+            sums = [sum(row[column] for row in result.table(table)) for result in (whole, sampled)]
+            assert sums[1] == pytest.approx(sums[0], rel=0.02)
+
+
+def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(skein):
+    settings = busy_satellite(1.1, sample=0.05)
+    alone, split = (send(skein, settings, probes(1.6, 300), hosts, workers) for hosts, workers in [(1, 1), (3, 2)])
+    assert alone.summary["synthetic"] == split.summary["synthetic"]
+    assert [row["due_ns"] for row in alone.packets] == [row["due_ns"] for row in split.packets]
+    assert [alone.summary[key] for key in ("background", "exact", "repeatable")] == [{"sample": 0.05}, False, True]
+    skein("replay", alone.folder)
+    assert "valid (sample 0.1)" in skein("run", skein.write(settings), "--offline", "--sample", 0.1).stdout
+
+
+@pytest.mark.parametrize("command", [["check"], ["run", "--offline"], ["sweep", "--offline", "--out", "study"]])
+def test_too_small_a_sample_is_refused_with_the_least(skein, command):
+    words = [skein.folder / word if word == "study" else word for word in command]
+    refusal = skein(*words, skein.write(busy_satellite(0.5)), "--sample", 0.04, expect=BAD_INPUT)
+    assert "the least sample is 0.05" in refusal.stderr
+
+
+def test_a_sweep_varies_the_sample(skein):
+    out = skein.folder / "study"
+    skein("sweep", skein.write(busy_satellite(0.5)), "--offline", "--vary", "background.sample=1,0.1", "--out", out)
+    found = [json.loads(file.read_text())["background"] for file in out.glob("runs/*/summary.json")]
+    assert sorted(found, key=len) == [{}, {"sample": 0.1}]
