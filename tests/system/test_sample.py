@@ -30,7 +30,9 @@ def busy_satellite(load, size=250, sample=1, **more):
 
 def probes(seconds, count=3000):
     draw = random.Random(71)
-    return [Packet(draw.randrange(100 * MS, round(seconds * 1e9) - 10 * MS), "v", "a", 40) for _ in range(count)]
+    return [
+        Packet(draw.randrange(100 * MS, round(seconds * 1e9) - 10 * MS), "v", "a", 40) for _ in range(count)
+    ]
 
 
 def mean_wait_s(result):
@@ -52,19 +54,27 @@ def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, si
     probes_own = 8 * 40 / RATE
     assert mean_wait_s(send(skein, settings, probes(60))) - probes_own == pytest.approx(expected, rel=0.15)
 
-    (path,) = [p for p in skein("check", skein.write(settings), "--json", "--offline").json()["paths"] if p["to"] == "a"]
+    (path,) = [
+        p
+        for p in skein("check", skein.write(settings), "--json", "--offline").json()["paths"]
+        if p["to"] == "a"
+    ]
     assert path["lump_wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.05)
 
 
 def test_a_sampled_packet_takes_only_its_own_time_on_idle_links(skein):
     settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "20 Mbit/s"})
     whole, sampled = (skein.run(settings, "--offline", "--sample", k).summary["synthetic"] for k in (1, 0.3))
-    assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)  # A lump adds 1.5 ms.
+    assert sampled["mean_delay_ns"] == pytest.approx(
+        whole["mean_delay_ns"], abs=20_000
+    )  # A lump adds 1.5 ms.
 
 
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
 def test_an_overload_loses_and_delays_as_much_as_the_whole_load(skein, size, sample):
-    whole, sampled = (send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4)) for k in (1, sample))
+    whole, sampled = (
+        send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4)) for k in (1, sample)
+    )
     assert loss(sampled.summary["real"]) == pytest.approx(0.2, abs=0.03)
     assert loss(sampled.summary["synthetic"]) == pytest.approx(loss(whole.summary["synthetic"]), abs=0.01)
     assert mean_wait_s(sampled) == pytest.approx(mean_wait_s(whole), abs=0.0005)
@@ -86,15 +96,23 @@ def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
 
 def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(skein):
     settings = busy_satellite(1.1, sample=0.05)
-    alone, split = (send(skein, settings, probes(1.6, 300), hosts, workers) for hosts, workers in [(1, 1), (3, 2)])
+    alone, split = (
+        send(skein, settings, probes(1.6, 300), hosts, workers) for hosts, workers in [(1, 1), (3, 2)]
+    )
     assert alone.summary["synthetic"] == split.summary["synthetic"]
     assert [row["due_ns"] for row in alone.packets] == [row["due_ns"] for row in split.packets]
-    assert [alone.summary[key] for key in ("background", "exact", "repeatable")] == [{"sample": 0.05}, False, True]
+    assert [alone.summary[key] for key in ("background", "exact", "repeatable")] == [
+        {"sample": 0.05},
+        False,
+        True,
+    ]
     skein("replay", alone.folder)
     assert "valid (sample 0.1)" in skein("run", skein.write(settings), "--offline", "--sample", 0.1).stdout
 
 
-@pytest.mark.parametrize("command", [["check"], ["run", "--offline"], ["sweep", "--offline", "--out", "study"]])
+@pytest.mark.parametrize(
+    "command", [["check"], ["run", "--offline"], ["sweep", "--offline", "--out", "study"]]
+)
 def test_too_small_a_sample_is_refused_with_the_least(skein, command):
     words = [skein.folder / word if word == "study" else word for word in command]
     refusal = skein(*words, skein.write(busy_satellite(0.5)), "--sample", 0.04, expect=BAD_INPUT)
@@ -103,6 +121,14 @@ def test_too_small_a_sample_is_refused_with_the_least(skein, command):
 
 def test_a_sweep_varies_the_sample(skein):
     out = skein.folder / "study"
-    skein("sweep", skein.write(busy_satellite(0.5)), "--offline", "--vary", "background.sample=1,0.1", "--out", out)
+    skein(
+        "sweep",
+        skein.write(busy_satellite(0.5)),
+        "--offline",
+        "--vary",
+        "background.sample=1,0.1",
+        "--out",
+        out,
+    )
     found = [json.loads(file.read_text())["background"] for file in out.glob("runs/*/summary.json")]
     assert sorted(found, key=len) == [{}, {"sample": 0.1}]

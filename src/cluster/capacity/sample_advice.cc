@@ -9,13 +9,11 @@
 namespace skein {
 
 SampleAdvice::SampleAdvice(const Network& network, const Demand& demand, double headroom) {
-  // Beside a sample, a packet that runs whole takes no plain hops.
-  constexpr double kCarefulCost = 3;
   const double share = share_for_sample(network, demand), present = network.scenario().background.sample;
   if (share == 0) return;
   // In units of the whole load's work.
   const double room = headroom * (share * present + 1 - share);
-  const auto sample_for = [&](double work) { return (work - kCarefulCost * (1 - share)) / share; };
+  const auto sample_for = [&](double work) { return (work - (1 - share)) / share; };
   const LeastSample least = least_sample(network, demand);
   if (least.rounded() >= 1) {
     obstacle = fmt::format("with any sample, {}", least.why);

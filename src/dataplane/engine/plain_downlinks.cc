@@ -53,10 +53,10 @@ size_t book_plain_downlinks(const PlainDownlinks& window, std::span<TimedPacket>
     load_pairs<offsetof(State, delay_ns)>(d, states.data(), delay, rest);
     auto bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes));
     if (has_lumps) {
-      if (std::any_of(group, group + kLanes,
-                      [](const TimedPacket& it) { return it.packet.course.is_oversize(); }))
-        break;
-      bytes = whole_product(d, hn::Set(d, std::bit_cast<int64_t>(window.weight)), as_double(d, bytes));
+      alignas(32) std::array<int64_t, kLanes> weights;
+      for (size_t lane = 0; lane < kLanes; ++lane)
+        weights[lane] = std::bit_cast<int64_t>(group[lane].packet.course.is_oversize() ? 1 : window.weight);
+      bytes = whole_product(d, hn::Load(d, weights.data()), as_double(d, bytes));
     }
     const auto enters = hn::ShiftLeft<kTickShift>(time);
     const auto room = hn::Sub(hn::Add(queue, enters), busy_until);

@@ -26,9 +26,17 @@ static_assert(kGroup <= PlainHops::kMostLanes);
 // The loop is compiled for each, and each includes those before it.
 enum class Extras : uint8_t { kNone, kLinkBursts, kLumps };
 
+// Beside a sample, a packet that has its size and is marked as oversize is an ordinary one that runs whole.
+constexpr uint64_t kNotEvenWhole = Course::kNotPlain & ~Course::kOversize;
+
+HWY_INLINE bool is_plain(const Packet& packet) {
+  return packet.course.is_plain() ||
+         ((std::bit_cast<uint64_t>(packet.course) & kNotEvenWhole) == 0 && packet.plain_bytes() != 0);
+}
+
 HWY_INLINE Lump lump_at(const Loop& loop, size_t place) {
   const Packet& packet = loop.due[place];
-  if (loop.weight == 1) return packet.plain_bytes();
+  if (loop.weight == 1 || packet.course.is_oversize()) return packet.plain_bytes();
   return {packet.plain_bytes(), loop.weight, loop.window_start + Nanos{packet.course.offset_ns()}};
 }
 
@@ -103,11 +111,19 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes)), packets = hn::Set(d, RouterState::kOnePacket);
   const auto is_satellite = hn::Lt(bits<0, Course::kIndexBits>(d, course), satellites);
   const V reached = hn::Add(window_start, shift_right<Course::kOffsetAt>(d, course));
+  V not_plain = hn::And(course, hn::Set(d, Course::kNotPlain));
   if constexpr (kExtras == Extras::kLumps) {
     const V own = bytes;
-    bytes = whole_product(d, hn::Set(d, std::bit_cast<int64_t>(loop.weight)), as_double(d, own));
-    packets = hn::ShiftLeft<std::countr_zero(RouterState::kOnePacket)>(shift_right<Lump::kFractionBits>(
-        d, hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached))));
+    const auto is_whole = hn::TestBit(course, hn::Set(d, Course::kOversize));
+    const V fractions =
+        hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached));
+    bytes = hn::IfThenElse(
+        is_whole, own, whole_product(d, hn::Set(d, std::bit_cast<int64_t>(loop.weight)), as_double(d, own)));
+    packets = hn::IfThenElse(is_whole, packets,
+                             hn::ShiftLeft<std::countr_zero(RouterState::kOnePacket)>(
+                                 shift_right<Lump::kFractionBits>(d, fractions)));
+    not_plain =
+        hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
     const V others = as_double(d, hn::Sub(bytes, own)), on_link = whole_product(d, ticks_per_byte, others);
     keep(hn::IfThenElseZero(is_satellite, whole_product(d, satellite_ticks_per_byte, others)),
          terms.others_in_router);
@@ -123,7 +139,7 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   keep(longest_wait, terms.longest_wait);
   keep(until, terms.until);
   keep(far_end, loop.far_ends);
-  return bits_of(d, hn::Gt(hn::And(course, hn::Set(d, Course::kNotPlain)), hn::Zero(d)));
+  return bits_of(d, hn::Gt(not_plain, hn::Zero(d)));
 }
 
 // A bit for each packet from `place` on that is at the same router as an earlier one of its group.
@@ -243,7 +259,7 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
                             Ticks{terms.on_link[place]};
   const TickTime passed = std::max(enters, now_busy);
   const TickTime until{Ticks{terms.until[place]}};
-  if (!loop.due[place].course.is_plain() || router.needs_care()) return false;
+  if (!is_plain(loop.due[place]) || router.needs_care()) return false;
   // Whether RateSchedule::overflows() must agree with Limiter::is_full(). It counts a long queue in bytes.
   const auto is_sure = [=](Ticks queue, TickTime busy) {
     return queue <= kLongestQueueWait / 2 && busy <= until;

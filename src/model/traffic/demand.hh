@@ -59,7 +59,7 @@ class Demand {
   // The same for each entry.
   const double* weights() const { return weights_.data(); }
   bool is_sampled(uint32_t flow) const { return weights_[entry_of(flow)] != 1; }
-  // Whether some entries are sampled and some are not. The latter's packets then take no plain hops.
+  // Whether some entries are sampled and some are not. The latter's packets are then marked: see Course.
   bool has_whole_beside_sample() const { return has_whole_beside_sample_; }
 
   bool has_mixed_sizes() const { return has_mixed_sizes_; }

@@ -116,15 +116,19 @@ TEST(Sample, IsRefusedWhereLumpsWouldChangeTheAnswer) {
     return testing::AllOf(HasSubstr(why), testing::EndsWith(least));
   };
   EXPECT_EQ(refusal_of_sample({}), "");
-  EXPECT_THAT(refusal_of_sample({"background.sample=0.0099"}), needs("0.1 ms of a gateway's link", "is 0.01"));
-  EXPECT_THAT(refusal_of_sample({"gateway.rate_at_min_elevation=0.3"}), needs("a gateway's link", "is 0.034"));
+  EXPECT_THAT(refusal_of_sample({"background.sample=0.0099"}),
+              needs("0.1 ms of a gateway's link", "is 0.01"));
+  EXPECT_THAT(refusal_of_sample({"gateway.rate_at_min_elevation=0.3"}),
+              needs("a gateway's link", "is 0.034"));
   EXPECT_THAT(refusal_of_sample({"satellite.rate=1 Gbit/s"}), needs("0.1 ms of a satellite", "is 0.1"));
   EXPECT_THAT(refusal_of_sample({"isl.queue=250 kB"}), needs("fewer than 50 lumps", "is 0.25"));
   EXPECT_THAT(refusal_of_sample({"isl.discipline=codel"}), needs("tail_drop", "run the whole load"));
-  EXPECT_THAT(refusal_of_sample({}, "[[events]]\nat = '1 s'\nnode = 'g'\nrate = '5 %'"), needs("g under", "is 0.2"));
+  EXPECT_THAT(refusal_of_sample({}, "[[events]]\nat = '1 s'\nnode = 'g'\nrate = '5 %'"),
+              needs("g under", "is 0.2"));
   EXPECT_THAT(refusal_of_sample({}, "[[events]]\nat = '1 s'\nnode = 's/0/0'\ndiscipline = 'codel'"),
               HasSubstr("tail_drop"));
-  EXPECT_EQ(refusal_of_sample({}, "[[events]]\nat = '1 s'\nnode = 'e'\nrate = '1 %'\ndiscipline = 'codel'"), "");
+  EXPECT_EQ(refusal_of_sample({}, "[[events]]\nat = '1 s'\nnode = 'e'\nrate = '1 %'\ndiscipline = 'codel'"),
+            "");
   EXPECT_THAT(refusal_of_sample({"terminal.down_rate=1.2 Mbit/s"}), HasSubstr("downlinks of \"homes\""));
   EXPECT_THAT(refusal_of_sample({}, "[[events]]\nat = '1 s'\ngroup = 'homes'\ndown_rate = '1.2 Mbit/s'"),
               HasSubstr("downlinks of \"homes\" at 1.2 Mbit/s"));

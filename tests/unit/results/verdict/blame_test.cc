@@ -113,7 +113,8 @@ TEST(Blame, ThreadsThatWereFullWhileRealPacketsWereLateAreTheCause) {
 
 TEST(Blame, AdvisesASampleOnlyIfOneIsAllowedThatWouldDo) {
   const auto advice = [](double sample, double least) {
-    FakeRun run(1, [&](RunHeader& header) { header.background.sample = sample, header.least_sample = least; });
+    FakeRun run(1,
+                [&](RunHeader& header) { header.background.sample = sample, header.least_sample = least; });
     fill(run, {{.for_workers = 500ms, .busiest_load = 1}}).end_all();
     return run.merge().blame.value().text;
   };
