@@ -62,12 +62,19 @@ def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, si
     assert path["lump_wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.05)
 
 
-def test_a_sampled_packet_takes_only_its_own_time_on_idle_links(skein):
-    settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "20 Mbit/s"})
+def test_a_sampled_packet_takes_only_its_own_time_on_idle_links_or_its_delay_is_withheld(skein):
+    settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "40 Mbit/s"})
     whole, sampled = (skein.run(settings, "--offline", "--sample", k).summary["synthetic"] for k in (1, 0.3))
-    assert sampled["mean_delay_ns"] == pytest.approx(
-        whole["mean_delay_ns"], abs=20_000
-    )  # A lump adds 1.5 ms.
+    # A lump would add 0.77 ms.
+    assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
+    slower = skein.run(settings, "--offline", "--sample", 0.3, "--set", "terminal.down_rate=10 Mbit/s")
+    assert slower.summary["synthetic"]["mean_delay_ns"] is None
+
+
+def test_check_and_run_warn_of_lumps_that_add_much_to_a_wait(skein):
+    file = skein.write(busy_satellite(0.96, sample=0.05))
+    assert "a sample of 0.05 adds" in skein("check", file, "--offline").stdout
+    assert "a sample of 0.05 adds" in skein("run", file, "--offline").stderr
 
 
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])

@@ -138,12 +138,11 @@ Json hot_spots_json(const Network& network, std::span<const HotSpot> spots) {
 }
 
 // The mean over the surveyed slots and phases.
-Json lump_wait_json(const PairLoad& pair, double packet_bytes, double sample) {
-  if (sample == 1) return {};
+double lump_wait_s(const PairLoad& pair, double packet_bytes, double sample) {
   double sum_s = 0;
   for (const HotSpot& spot : pair.loaded)
     sum_s += wait_for_lumps_s(spot.load(), 8 * packet_bytes / spot.rate_bps, sample);
-  return std::llround(1e9 * ratio(sum_s, pair.passages));
+  return ratio(sum_s, pair.passages);
 }
 
 // The one that is advised, or else the scenario's.
@@ -177,7 +176,9 @@ Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double 
                     {"slots_loaded", loaded},
                     {"least_load", least.load()},
                     {"most_load", most.load()},
-                    {"lump_wait_ns", lump_wait_json(pair, packet_bytes, packet_bytes > 0 ? sample : 1)},
+                    {"lump_wait_ns", sample == 1 || packet_bytes == 0
+                                         ? Json{}
+                                         : Json(std::llround(1e9 * lump_wait_s(pair, packet_bytes, sample)))},
                     {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
   }
   return list;
@@ -304,6 +305,19 @@ void Preview::judge_again() {
   fit.obstacle = std::move(advice.obstacle);
 }
 
+std::optional<std::string> warning_of_lumps(const Preview& preview) {
+  constexpr double kMostWaitS = 0.5e-3;
+  const Network& network = preview.network;
+  const double bytes = usual_sampled_bytes(network.scenario()), sample = sample_in_view(preview);
+  if (sample == 1 || bytes == 0 || preview.found.pairs.empty()) return std::nullopt;
+  const auto wait_s = [&](const PairLoad& pair) { return lump_wait_s(pair, bytes, sample); };
+  const PairLoad& worst = *std::ranges::max_element(preview.found.pairs, {}, wait_s);
+  if (wait_s(worst) <= kMostWaitS) return std::nullopt;
+  return fmt::format(
+      "a sample of {:g} adds about {:.1f} ms to the mean wait from {} to {}; a larger one adds less", sample,
+      1e3 * wait_s(worst), network.name(worst.from), network.name(worst.to));
+}
+
 Json preview_json(const Preview& preview, double scale) {
   const Network& network = preview.network;
   const Scenario& scenario = network.scenario();
@@ -317,6 +331,8 @@ Json preview_json(const Preview& preview, double scale) {
         R"(cannot feel it; add an entry like {{ along = ["{}", "{}"], busy = "90 %" }}, or a cell)",
         to_seconds(found.end.time_since_epoch()), scenario.endpoints[0].name, scenario.endpoints[1].name));
   }
+  if (const std::optional<std::string> warning = warning_of_lumps(preview))
+    header.warnings.push_back(*warning);
   Json hosts = Json::array();
   for (size_t host = 0; host < preview.rooms.size(); ++host)
     hosts.push_back(host_json(preview.rooms[host], preview.needs[host]));

@@ -9,11 +9,13 @@
 #include "model/scenario/queue_horizon.hh"
 #include "model/scenario/rain.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/sample_warnings.hh"
 
 namespace skein {
 namespace {
 
 constexpr double kLongestLumpS = 1e-4;
+constexpr double kShortLumpS = 1e-3;  // On a terminal's own link.
 // A queue that holds so many loses under 1% more than it should, even when it is offered just its rate.
 constexpr double kLumpsInQueue = 50;
 
@@ -87,13 +89,27 @@ double largest_lump_bytes(const Scenario& scenario) {
 void prepare_sample(Reading& reading) {
   Scenario& scenario = reading.scenario;
   mark_sampled_entries(scenario);
-  if (scenario.background.sample < 1 && std::ranges::none_of(scenario.traffic, &Traffic::can_be_sampled))
-    reading.warn("background.sample: no traffic here can be sampled, so all of it runs whole");
-  // Only lumps use these links, so a burst does for them what Lump::others_bytes does between routers.
+  if (scenario.background.sample == 1) return;
+  const auto sampled = std::ranges::count_if(scenario.traffic, &Traffic::can_be_sampled);
+  if (sampled == 0)
+    return reading.warn("background.sample: no traffic here can be sampled, so all of it runs whole");
+  bool has_long_lumps = false;
   for (const auto& [links, bytes] : largest_sampled_sizes(scenario)) {
     TerminalSettings& settings = scenario.terminal_groups[links.first].settings;
-    (links.second == Direction::kUp ? settings.up : settings.down).burst_bytes +=
-        lump_bytes(bytes, 1 / scenario.background.sample) - bytes;
+    BucketSpec& bucket = links.second == Direction::kUp ? settings.up : settings.down;
+    // Only lumps use these links, so a burst does for them what Lump::others_bytes does between routers. A
+    // long one would let overloaded uplinks flood the sky as they start.
+    const uint32_t others_bytes = lump_bytes(bytes, 1 / scenario.background.sample) - bytes;
+    const bool is_long = 8 * others_bytes > kShortLumpS * bucket.rate_bps;
+    if (!is_long) bucket.burst_bytes += others_bytes;
+    has_long_lumps |= is_long;
+  }
+  if (sampled < std::ssize(scenario.traffic)) {
+    reading.warn(fmt::format(
+        "{}, and its synthetic counts give no share of the whole load, because some entries run whole",
+        kNoSyntheticDelay));
+  } else if (has_long_lumps) {
+    reading.warn(fmt::format("{}, because lumps take over 1 ms of terminals' own links", kNoSyntheticDelay));
   }
 }
 

@@ -11,10 +11,11 @@
 
 // A lump may be as long as a terminal's whole queue. That does no harm while the link is far from full, or
 // far over. In between, lumps overflow a queue that packets would not, and the sky gets less than its load.
+// And a short burst that packets would overflow may get through in lumps, so that the sky gets more.
 namespace skein {
 namespace {
 
-constexpr double kMostExtraLoss = 0.01;
+constexpr double kMostError = 0.01;
 
 // Of Poisson arrivals at a queue with so many places: M/M/1/K's loss, which suits other sizes once each
 // place counts twice.
@@ -31,37 +32,45 @@ double overflow(double load, double places) {
 class LinkUse {
  public:
   // `rate_bps` is what its link is offered while it is on.
-  void add(double rate_bps, double mean_bps, double usual_bytes) {
+  void add(double rate_bps, double mean_bps, double usual_bytes, double on_s) {
     // Floats are in the order of their bits, of which these keep 32 steps for each doubling.
     Step& step = steps_[std::bit_cast<uint32_t>(static_cast<float>(rate_bps)) >> 18];
     step.mean_bps += mean_bps;
     step.rates += mean_bps * rate_bps;
     step.sizes += mean_bps * usual_bytes;
+    step.ends += mean_bps / on_s;
   }
   void close() {
     std::erase_if(steps_, [](const Step& step) { return step.mean_bps == 0; });
   }
 
-  // The share of their bytes that a sample would lose, and the whole load would not.
-  double extra_loss(const LumpRules::TerminalLinks& links, const BucketSpec& bucket, double sample) const {
+  // How far a sample would be off in what gets through, as a share of that.
+  double error(const LumpRules::TerminalLinks& links, const BucketSpec& bucket, double sample) const {
     const double lowest = links.settings.reach.rate_at_min_elevation;
-    double lost = 0, all = 0;
+    // A queue takes a lump if it has any room, and the link may have a burst of another.
+    const double more_room = 2 * links.largest_bytes * (1 / sample - 1);
+    double off = 0, through = 0;
     for (const double fraction : {lowest, (lowest + 1) / 2, 1.0}) {
       const double rate_bps = bucket.rate_bps * fraction, room = bytes_in_queue(bucket.queue, rate_bps);
       for (const Step& step : steps_) {
         const double load = step.rates / step.mean_bps / rate_bps, bytes = step.sizes / step.mean_bps;
-        lost +=
-            step.mean_bps * (overflow(load, (room * sample + links.largest_bytes * (1 - sample)) / bytes) -
-                             overflow(load, room / bytes));
-        all += step.mean_bps;
+        // What a burst has beyond the link's rate is exponential, like its length.
+        const auto lost_in_bursts = [&](double held) {
+          return load <= 1 ? 0
+                           : (1 - 1 / load) * portable_decay(8 * held * step.ends / step.mean_bps /
+                                                             ((load - 1) * rate_bps));
+        };
+        off += step.mean_bps * (overflow(load, room * sample / bytes) - overflow(load, room / bytes) +
+                                lost_in_bursts(room) - lost_in_bursts(room + more_room));
+        through += step.mean_bps * (1 - lost_in_bursts(room));
       }
     }
-    return all > 0 ? lost / all : 0;
+    return through > 0 ? off / through : 0;
   }
 
  private:
   struct Step {
-    double mean_bps = 0, rates = 0, sizes = 0;  // The last two are sums, weighted by the first.
+    double mean_bps = 0, rates = 0, sizes = 0, ends = 0;  // The rest are sums, weighted by the first.
   };
 
   std::vector<Step> steps_ = std::vector<Step>(1 << 13);
@@ -76,11 +85,13 @@ std::map<uint32_t, LinkUses> uses_of_links(const Network& network, const Demand&
   struct Entry {
     double lump_bits = 0, peak_over_mean = 1,
            usual_bytes = 0;  // The last is the size of the mean byte's packet.
+    double on_s = INFINITY;
   };
   std::vector<Entry> entries;
   for (const Traffic& traffic : network.scenario().traffic) {
     Entry& entry = entries.emplace_back(Entry{8 * mean_lump_bytes(network.scenario(), traffic),
                                               OnOff::of(traffic.on, traffic.off).peak_over_mean});
+    if (traffic.off > Nanos{0}) entry.on_s = to_seconds(traffic.on);
     for (const SizeShare& size : traffic.sizes)
       entry.usual_bytes += size.share * size.bytes * size.bytes / mean_packet_bytes(traffic);
   }
@@ -97,8 +108,9 @@ std::map<uint32_t, LinkUses> uses_of_links(const Network& network, const Demand&
   std::map<uint32_t, LinkUses> uses;
   for_each_flow([&](uint32_t terminal, const Entry& entry, double bps) {
     auto& [alone, together] = uses[network.group_of(terminal)];
-    alone.add(bps * entry.peak_over_mean, bps, entry.usual_bytes);
-    together.add(bps * entry.peak_over_mean + (total_bps[terminal] - bps), bps, entry.usual_bytes);
+    alone.add(bps * entry.peak_over_mean, bps, entry.usual_bytes, entry.on_s);
+    together.add(bps * entry.peak_over_mean + (total_bps[terminal] - bps), bps, entry.usual_bytes,
+                 entry.on_s);
   });
   for (auto& [group, both] : uses) std::ranges::for_each(both, &LinkUse::close);
   return uses;
@@ -110,7 +122,7 @@ void include_links(const Scenario& scenario, const LumpRules::TerminalLinks& lin
   const auto include = [&](const BucketSpec& bucket) {
     const auto is_enough = [&](double sample) {
       return std::ranges::all_of(
-          uses, [&](const LinkUse& use) { return use.extra_loss(links, bucket, sample) <= kMostExtraLoss; });
+          uses, [&](const LinkUse& use) { return use.error(links, bucket, sample) <= kMostError; });
     };
     if (least.sample >= 1 ||
         !seen.emplace(bucket.rate_bps, bytes_in_queue(bucket.queue, bucket.rate_bps)).second ||
@@ -123,8 +135,7 @@ void include_links(const Scenario& scenario, const LumpRules::TerminalLinks& lin
     }
     least.raise(
         enough,
-        fmt::format("lumps would overflow the {}links of \"{}\" at {:g} Mbit/s, and lose over 1% "
-                    "more of their traffic",
+        fmt::format("lumps would change by over 1% what gets through the {}links of \"{}\" at {:g} Mbit/s",
                     links.direction == Direction::kUp ? "up" : "down", links.name, bucket.rate_bps / 1e6));
   };
   BucketSpec usual = links.settings.bucket(links.direction);

@@ -1,5 +1,6 @@
 #include "results/merge/describe.hh"
 
+#include "model/scenario/sample.hh"
 #include "results/merge/users_table.hh"
 
 namespace skein {
@@ -22,6 +23,10 @@ RunHeader describe_network(const Network& network) {
   header.record_loads = scenario.control.records_loads;
   header.has_controller = scenario.control.has_controller();
   header.background = scenario.background;
+  const auto backs_off = [](const Traffic& traffic) { return traffic.users && traffic.users->backs_off(); };
+  if (std::ranges::any_of(scenario.traffic, &Traffic::can_be_sampled) &&
+      std::ranges::none_of(scenario.traffic, backs_off))
+    header.least_sample = LumpRules{scenario}.least().rounded();
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   std::ranges::move(doubtful_links(network), std::back_inserter(header.warnings));

@@ -133,7 +133,8 @@ std::optional<double> RunFigures::percent_lost(const std::string& kind) const {
 
 std::optional<double> RunFigures::mean_delay_ms(const std::string& kind) const {
   if (number(kind + ".delivered").value_or(0) == 0) return std::nullopt;
-  return number(kind == "real" ? "real_mean_delay_ns" : "synthetic.mean_delay_ns").value_or(0) / 1e6;
+  const std::optional<double> ns = number(kind == "real" ? "real_mean_delay_ns" : "synthetic.mean_delay_ns");
+  return ns ? std::optional{*ns / 1e6} : std::nullopt;
 }
 
 // Hosts that are shut down or paused record that, so their run is not `incomplete`. But none is left up.

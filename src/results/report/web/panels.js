@@ -11,9 +11,10 @@ export function headline({nodes, synthetic, real, releases, handovers, offline})
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
       'Synthetic packets', scaled(synthetic.offered),
-      synthetic.offered > 0 ? `${percent(synthetic.delivered, synthetic.offered)} delivered, in ${
-                                  span(synthetic.mean_delay_ns)}` :
-                              'none'
+      synthetic.offered > 0 ?
+          `${percent(synthetic.delivered, synthetic.offered)} delivered${
+              synthetic.mean_delay_ns === null ? '' : `, in ${span(synthetic.mean_delay_ns)}`}` :
+                                                 'none'
     ],
     [
       'Real packets', scaled(real.offered),

@@ -134,6 +134,15 @@ TEST(Sample, IsRefusedWhereLumpsWouldChangeTheAnswer) {
               HasSubstr("downlinks of \"homes\" at 1.2 Mbit/s"));
 }
 
+TEST(Sample, IsRefusedIfShortBurstsWouldGetThroughInLumps) {
+  const auto with_bursts = [](const char* on, const char* off) {
+    return refusal_of_sample(
+        {"background.sample=0.2", "terminal.down_rate=2 Mbit/s", "terminal.queue=200 ms", on, off});
+  };
+  EXPECT_THAT(with_bursts("traffic.0.on=5 ms", "traffic.0.off=495 ms"), HasSubstr("downlinks"));
+  EXPECT_EQ(with_bursts("traffic.0.on=5 s", "traffic.0.off=495 s"), "");
+}
+
 TEST(Sample, RefusesALiveEventThatLumpsWouldGetWrong) {
   const ChangeReader sampled{town_with({"background.sample=0.05"})}, whole{town_with({})};
   using Keys = std::vector<std::string>;
