@@ -1,0 +1,47 @@
+# A sample
+
+## The problem
+
+Most users have fewer cores than their scenario needs. skein told them to lower `--scale`, which slows the links under the real packets too. At 0.05 Halyard's pairs then waited 21 ms too long on average, where the truth is 1.4 ms, and lost 9.3 points too much ([the bug](bugs/advised-scale-changes-the-answer.md)).
+
+What a real packet needs from the background is how full each bucket is. So run a share K of the synthetic packets, and let each take 1/K times its share: a lump.
+
+## Decisions
+
+**The same bursts.** A first trial made Halyard's packets 20 times as large. The pairs' waits were 0.08 ms off on average and 1.3 at worst, and their loss 0.08 and 2.1 points. Packets only 4 times as large did no better, so most of that was another draw of the on and off periods.
+Lowering a flow's rate gives the right law, but other bursts, because a burst's length is drawn with the peak rate in it. So a sampled flow draws the whole flow's pieces (`Bursts`), and thins only the births in them. The packet that starts a burst is kept with chance K. With that and the next decision, the mean errors fell to 0.03 to 0.04 ms and 0.04 to 0.07 points. The two were not measured apart.
+A flow with under 8 packets a burst has no pieces, and is drawn afresh by the same law.
+
+**A lump is sent in the idle time before its packet.** The plan was to send the packet first, and keep the bucket busy for the rest. That parts a packet's departure from `busy_until`, which every rule about links that end takes to be one time. It was not built.
+Putting the packet last, and letting the others use the time for which the bucket has just been idle, is a burst that only sampled packets have. It is one subtraction, capacity still holds, and an idle link holds no real packet up. The wait is M/D/1's, less the mean of min(backlog, lump):
+
+| load | wait, in lumps, with the packet first | with it last |
+|---|---|---|
+| 50% | 0.50 | 0.15 |
+| 80% | 2.0 | 1.3 |
+| 95% | 9.5 | 8.6 |
+
+Those are by the formula, for small K. `test_sample.py` holds the engine to it within 15%.
+
+**The handle keeps the true size.** It has 11 bits for that, and none to spare. The vector loop multiplies, in a variant that is compiled apart. A packet that runs whole beside a sample borrows the mark for oversize. At first that sent it the careful way, which I guessed would cost 3 times as much. It cost 8.5 times, on a busy machine, so the loop now picks each lane's weight.
+
+**Counts of packets in loads** add 1/K, rounded up or down by the packet's time. A sum then does not depend on who made it, which rounding each worker's share would.
+
+**Terminals' own links take lumps too,** or an overloaded uplink would let 1/K times too much into the sky. A lump may be as long as such a queue, so no fixed limit serves: 50 lumps a queue would keep Mainsail above 0.3. The rule goes by the flows. It adds up what lumps would lose near the link's rate, by M/M/1/K, and what they would let through of short bursts over it. A group may be 1% off.
+That puts Mainsail's least at LEASTM, where its shared links alone would allow 0.006.
+
+## What an independent check found
+
+A model compared samples with the whole load in made-up scenarios, a few minutes after the first version.
+
+| found | then |
+|---|---|
+| Every terminal's link had a burst of one lump, so that a packet's own time was true there too. 450 overloaded uplinks all began with it, and a real pair waited 11.5 ms for 1.1 | Only lumps of up to 1 ms get that burst |
+| Bursts of 5 ms into 2 Mbit/s lost 50% for 69%. My rule took flows to be steady | The rule's second term |
+| The mean synthetic delay was 156 ms for 16.5, on slow uplinks. Beside a cell it was 52 for 21, and the synthetic loss 44% for 14%, since lumps and whole packets count alike | That delay is null in both cases, and a warning says what the counts are. To weigh them, every total would need a twin |
+| Five links at 90%, with lumps of 0.1 ms, gave a wait of 1.9 ms for 0.3 | `check` had foreseen it. It and `run` now warn from 0.5 ms. It is not refused, since only a survey of the first slots can tell |
+| At a queue that stays full, a paced real flow lost 10.6% for 6.9%, and bulk users 2.3% for 0.85% | Stated as a limit. Room comes free in lumps, so tail drop shares its loss out otherwise |
+
+## Accuracy
+
+FIGURES
