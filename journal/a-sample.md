@@ -23,12 +23,12 @@ Putting the packet last, and letting the others use the time for which the bucke
 
 Those are by the formula, for small K. `test_sample.py` holds the engine to it within 15%.
 
-**The handle keeps the true size.** It has 11 bits for that, and none to spare. The vector loop multiplies, in a variant that is compiled apart. A packet that runs whole beside a sample borrows the mark for oversize. At first that sent it the careful way, which I guessed would cost 3 times as much. It cost 8.5 times, on a busy machine, so the loop now picks each lane's weight.
+**The handle keeps the true size.** It has 11 bits for that, and none to spare. The vector loop multiplies, in a variant that is compiled apart. A packet that runs whole beside a sample borrows the mark for oversize. At first that sent it the careful way, which I guessed would cost 3 times as much. It cost 8.5 times, on a busy machine, so the loop now picks each lane's weight. One such run went from 4.3 s of processor time to 0.75, with the same digest.
 
 **Counts of packets in loads** add 1/K, rounded up or down by the packet's time. A sum then does not depend on who made it, which rounding each worker's share would.
 
 **Terminals' own links take lumps too,** or an overloaded uplink would let 1/K times too much into the sky. A lump may be as long as such a queue, so no fixed limit serves: 50 lumps a queue would keep Mainsail above 0.3. The rule goes by the flows. It adds up what lumps would lose near the link's rate, by M/M/1/K, and what they would let through of short bursts over it. A group may be 1% off.
-That puts Mainsail's least at LEASTM, where its shared links alone would allow 0.006.
+That puts Mainsail's least at 0.022, where its shared links alone would allow 0.006.
 
 ## What an independent check found
 
@@ -36,7 +36,7 @@ A model compared samples with the whole load in made-up scenarios, a few minutes
 
 | found | then |
 |---|---|
-| Every terminal's link had a burst of one lump, so that a packet's own time was true there too. 450 overloaded uplinks all began with it, and a real pair waited 11.5 ms for 1.1 | Only lumps of up to 1 ms get that burst |
+| Every terminal's link had a burst of one lump, so that a packet's own time was true there too. Behind 450 overloaded uplinks a real pair waited 11.5 ms for 1.1 | We both blamed that burst, which now only lumps of up to 1 ms get. The wait was still 10.4. Uplinks that stay full keep the phase in which they began, so their lumps of 48 ms came together. Lumps of over 1 ms on such links are refused |
 | Bursts of 5 ms into 2 Mbit/s lost 50% for 69%. My rule took flows to be steady | The rule's second term |
 | The mean synthetic delay was 156 ms for 16.5, on slow uplinks. Beside a cell it was 52 for 21, and the synthetic loss 44% for 14%, since lumps and whole packets count alike | That delay is null in both cases, and a warning says what the counts are. To weigh them, every total would need a twin |
 | Five links at 90%, with lumps of 0.1 ms, gave a wait of 1.9 ms for 0.3 | `check` had foreseen it. It and `run` now warn from 0.5 ms. It is not refused, since only a survey of the first slots can tell |

@@ -91,14 +91,16 @@ def test_an_overload_loses_and_delays_as_much_as_the_whole_load(skein, size, sam
 
 def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
     """Each home sends three times what its uplink takes."""
-    traffic = [{"from": "homes", "to": "gateway", "rate": "300 Mbit/s", "size": "100 B"}]
-    terminal = {"up_rate": "2 Mbit/s", "down_rate": "2 Mbit/s"}
+    traffic = [{"from": "homes", "to": "gateway", "rate": "600 Mbit/s", "size": "40 B"}]
+    terminal = {"up_rate": "4 Mbit/s", "down_rate": "4 Mbit/s"}
     settings = busy_satellite(0, traffic=traffic, terminal=terminal, record={"loads": True})
-    whole, sampled = (skein.run(settings, "--offline", "--sample", k) for k in (1, 0.07))
+    whole, sampled = (skein.run(settings, "--offline", "--sample", k) for k in (1, 0.09))
     for table in "loads", "nodes":
         for column in "packets", "bytes":
             sums = [sum(row[column] for row in result.table(table)) for result in (whole, sampled)]
             assert sums[1] == pytest.approx(sums[0], rel=0.02)
+    # They would send longer lumps in step, which makes queues in the sky.
+    assert "uplinks" in skein("check", skein.write(settings), "--sample", 0.02, expect=BAD_INPUT).stderr
 
 
 def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(skein):

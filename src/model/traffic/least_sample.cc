@@ -48,7 +48,7 @@ class LinkUse {
   double error(const LumpRules::TerminalLinks& links, const BucketSpec& bucket, double sample) const {
     const double lowest = links.settings.reach.rate_at_min_elevation;
     // A queue takes a lump if it has any room, and the link may have a burst of another.
-    const double more_room = 2 * links.largest_bytes * (1 / sample - 1);
+    const double others_bytes = links.largest_bytes * (1 / sample - 1), more_room = 2 * others_bytes;
     double off = 0, through = 0;
     for (const double fraction : {lowest, (lowest + 1) / 2, 1.0}) {
       const double rate_bps = bucket.rate_bps * fraction, room = bytes_in_queue(bucket.queue, rate_bps);
@@ -62,7 +62,13 @@ class LinkUse {
         };
         off += step.mean_bps * (overflow(load, room * sample / bytes) - overflow(load, room / bytes) +
                                 lost_in_bursts(room) - lost_in_bursts(room + more_room));
-        through += step.mean_bps * (1 - lost_in_bursts(room));
+        const double passing_bps = step.mean_bps * (1 - lost_in_bursts(room));
+        through += passing_bps;
+        // Uplinks that stay full send their lumps in step, from when they all began. The sky's queues feel
+        // that unless lumps are short.
+        constexpr double kLastingS = 2, kShortLumpS = 1e-3;
+        if (links.direction == Direction::kUp && load > 1 && step.mean_bps > kLastingS * step.ends)
+          off += passing_bps * kMostError * (8 * others_bytes / rate_bps / kShortLumpS);
       }
     }
     return through > 0 ? off / through : 0;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hh"
+#include "model/scenario/sample_warnings.hh"
 #include "results/verdict/names.hh"
 #include "results/verdict/summary.hh"
 
@@ -139,10 +140,11 @@ Json notes_json(const PacketNotes& notes) {
 
 void add_counts(Json& json, const Summary& summary) {
   const Totals& totals = summary.totals;
-  json["synthetic"] =
-      fates_json(totals.synthetic, {{"hops", totals.synthetic_hops},
-                                    {"mean_delay_ns", summary.mean_delay_ns},
-                                    {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
+  json["synthetic"] = fates_json(
+      totals.synthetic,
+      {{"hops", totals.synthetic_hops},
+       {"mean_delay_ns", has_no_synthetic_delay(summary.warnings) ? Json{} : Json(summary.mean_delay_ns)},
+       {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
   if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;

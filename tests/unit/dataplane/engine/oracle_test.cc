@@ -306,6 +306,36 @@ TEST_P(Oracle, RealPacketsEndAsInThePlainModel) {
   compare_real_packets(random, network, hosts, workers);
 }
 
+// The lumps are far longer than a run would accept, so that they meet every change of rate and link.
+TEST_P(Oracle, ASampleEndsAsInThePlainModel) {
+  Random random{key_of(GetParam(), 71)};
+  std::string toml = random_scenario(random) + random_endpoints(random);
+  toml += pick(random, {"", R"(
+[[terminals]]
+name = "homes"
+count = 12
+lat_range = [-50, 50]
+[[traffic]]
+from = "gateway"
+to = "homes"
+model = "bulk"
+[[traffic]]
+from = "homes"
+to = "gateway"
+rate = "2 Mbit/s"
+size = "300 B"
+[[traffic]]
+along = ["e0", "near"]
+busy = "20 %"
+)"});
+  Overrides overrides{{pick(random, {"isl.burst=0 B", "isl.burst=3 kB", "satellite.burst=2 kB"})}};
+  overrides.background["sample"] = pick(random, {"0.7", "0.3", "0.125", "0.05"});
+  const unsigned hosts = 1 + GetParam() % 5, workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers, sample {}, {}\n{}", hosts, workers,
+                           overrides.background["sample"], overrides.sets[0], toml));
+  compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);
+}
+
 TEST_P(Oracle, MovesChangeNoRowOfTheBuckets) {
   Random random{key_of(GetParam())};
   std::string toml = random_scenario(random, 1);

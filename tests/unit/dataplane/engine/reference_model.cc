@@ -316,7 +316,8 @@ class Model {
     TickTime time = event.time;
     if (network_.is_satellite(event.node)) {
       const auto passed =
-          own_bucket(event.node, index_of(epoch.id)).pass(sky_->rates_of(event.node, kNoNode), time, bytes);
+          own_bucket(event.node, index_of(epoch.id))
+              .pass(sky_->rates_of(event.node, kNoNode), time, bytes, 0, bytes - own_bytes_of(event));
       tally(event, event.node, passed.has_value());
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
@@ -344,7 +345,9 @@ class Model {
       return;
     LinkTally& sum =
         tallies_[{event.time - event.time.time_since_epoch() % control.period, event.node, bucket_to}];
-    passes ? sum.pass(bytes_of(event)) : sum.drop(bytes_of(event));
+    (passes ? sum.packets : sum.drops) +=
+        (static_cast<int64_t>(1024 * weight_of(event)) + to_ns(event.time) % 1024) / 1024;
+    (passes ? sum.bytes : sum.dropped_bytes) += bytes_of(event);
   }
 
   // A link between satellites goes on sending through a gap that does not cut its queue, and so does any that
@@ -405,7 +408,8 @@ class Model {
     Bucket& bucket = link_bucket(slot, event.node, next);
     const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
-    const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
+    const auto leaves =
+        bucket.pass(sky_->rates_of(event.node, next), time, bytes, 0, bytes - own_bytes_of(event));
     if (!leaves) tally(event, next, false);
     if (!leaves && event.entry != nullptr) event.time = from_ticks(time);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
@@ -876,8 +880,17 @@ class Model {
     run_cell(event);
   }
 
-  uint32_t bytes_of(const Event& event) const {
+  uint32_t own_bytes_of(const Event& event) const {
     return event.entry ? event.entry->bytes : demand_.packet_bytes(event.packet);
+  }
+  double weight_of(const Event& event) const {
+    const Scenario& scenario = network_.scenario();
+    const bool is_sampled =
+        !event.entry && scenario.traffic[demand_.flow(event.packet.flow).entry].can_be_sampled;
+    return is_sampled ? 1 / scenario.background.sample : 1;
+  }
+  uint32_t bytes_of(const Event& event) const {
+    return static_cast<uint32_t>(own_bytes_of(event) * weight_of(event));
   }
 
   // Draws its chances, and ends it if it finds no link.

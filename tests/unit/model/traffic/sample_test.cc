@@ -87,7 +87,7 @@ from = "homes"
 to = "gateway"
 rate = "1 Mbit/s"
 [[cells]]
-endpoints = ["e"]
+members = "e"
 neighbours = 3
 up_rate = "10 Mbit/s"
 down_rate = "10 Mbit/s"
