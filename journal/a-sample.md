@@ -44,4 +44,11 @@ A model compared samples with the whole load in made-up scenarios, a few minutes
 
 ## Accuracy
 
-FIGURES
+The target, for three seeds named beforehand, was every pair within 0.5 ms and 1 point of the whole load, and the mean pair within 0.15 ms and 0.2. `bench/sample_error.py` measures it.
+
+| at 0.05, seeds 7101 to 7103 | mean wait, ms: mean error; worst pair | loss, points: mean error; worst pair |
+|---|---|---|
+| Halyard, 41 pairs, 12 s | 0.038, 0.038, 0.027; 0.50, 0.46, 0.23 | 0.05, 0.04, 0.07; 0.85, 0.78, 1.03 |
+| Its whole load, with each packet sent 0.1 ms later | 0.005, 0.007, 0.004; 0.05, 0.12, 0.04 | 0.03, 0.04, 0.02; 0.28, 0.85, 0.25 |
+
+The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. I have not found why.

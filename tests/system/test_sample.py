@@ -45,7 +45,7 @@ def loss(counts):
 
 @pytest.mark.parametrize("load, size, sample", [(0.9, 250, 0.05), (0.95, 100, 0.02), (0.8, 1500, 0.3)])
 def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, size, sample):
-    """Less the part of a lump that was sent in idle time. Below one lump, P(backlog <= x) = (1 - load) e^(rate x)."""
+    """Less what was sent in idle time. Below one lump, P(backlog <= x) = (1 - load) e^(rate x)."""
     settings = busy_satellite(load, size, sample, duration="60 s")
     own = 8 * size / RATE
     lump = own / sample
