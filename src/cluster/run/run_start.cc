@@ -100,6 +100,12 @@ void LocalWork::build() {
                    own.worker_speed / 1e6, plan_.forms.empty() ? "steps" : "hops");
     return peers_.exchange_powers(own);
   });
+  if (layout_->network.scenario().background.has_slack() &&
+      (!plan_.offline || (plan_.replay && plan_.replay->packets > 0))) {
+    throw InputError(
+        "background.slack parks only synthetic packets, and real ones would keep the hosts in step; run with "
+        "--offline and no --packets, or without slack");
+  }
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;
   header_.offline = plan_.offline;
@@ -163,6 +169,8 @@ void LocalWork::begin(const AgreedStart& start) {
   header_.start_unix_ns = start.unix_ns;
   header_.sync = start.sync;
   part_.open(header_, host_.cluster, host_.credentials);
+  if (header_.background.has_slack() && header_.background.cuts.empty())
+    part_.append_durably(AppliedChange{EpochId{0}, table_text_of({RunTime{}, header_.host_of_satellite})});
   if (layout_->end < RunTime{header_.duration}) record(Stop{Stop::Reason::kAsked, layout_->end});
   record_usage();
   const bool has_peers = plan_.hosts.size() > 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/scheduler/parking.hh"
 #include "model/link/link_end.hh"
 
 namespace skein {
@@ -145,6 +146,14 @@ void Dispatcher::look_up_slots(const Slot& present) {
   }
 }
 
+void Dispatcher::park_leaving(Nanos slack) {
+  for (Leaving& one : leaving_) {
+    const std::chrono::microseconds parked = parking_at(one.time, one.slot->start, one.slot->end, slack);
+    one.time += parked;
+    buffers_[one.packet.buffer()].add_parked(parked);
+  }
+}
+
 void Dispatcher::dispatch(const Slot& present) {
   look_up_slots(present);
   for (Waiting& waiting : waiting_) {
@@ -159,6 +168,7 @@ void Dispatcher::dispatch(const Slot& present) {
       keep(std::move(waiting.packet), waiting.time);
   }
   waiting_.clear();
+  if (const Nanos slack = setup_.network.scenario().background.slack; slack > Nanos{0}) park_leaving(slack);
   for (Leaving& one : leaving_) {
     const uint32_t entry_point =
         entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));

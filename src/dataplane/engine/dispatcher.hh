@@ -116,6 +116,7 @@ class Dispatcher {
   void aim(Waiting& waiting);
   void look_up_slots(const Slot& present);
   void hold(Waiting& waiting);
+  void park_leaving(Nanos slack);
 
   // For a synthetic packet.
   [[gnu::always_inline]] void send_to_host(Packet packet, RunTime time, const Slot& slot, HostId host) {

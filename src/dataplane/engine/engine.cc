@@ -71,6 +71,7 @@ struct Engine::Parts {
                   .keeps_time = !given.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
                   .host_of_satellite = setup.placement.host_of_satellite,
+                  .moves = setup.placement.moves,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
                   .route_share = slabs.route_share(),
                   .held_from = setup.held_from}),

@@ -16,14 +16,14 @@ bool follows(const FrameMarks& marks, const FrameMarks& last) {
          marks.watermark >= marks.at_gateways && marks.watermark - marks.at_gateways <= kLongestTrail;
 }
 
-void count_frame(const FrameMarks& marks, Inflow& inflow) {
+void count_frame(const FrameMarks& marks, Nanos longest_lookahead, Inflow& inflow) {
   const auto now = static_cast<uint64_t>(Nanos{std::chrono::steady_clock::now().time_since_epoch()}.count());
   const uint64_t gap_ns = now - static_cast<uint64_t>(marks.made_at.count());
   ++inflow.frames;
   inflow.gaps_ns += gap_ns;
   inflow.least_gap = std::min(inflow.least_gap, Nanos{static_cast<int64_t>(gap_ns)});
-  inflow.lookaheads += marks.watermark -
-                       std::clamp(marks.progress, marks.watermark - PeerLookahead::kLongest, marks.watermark);
+  inflow.lookaheads +=
+      marks.watermark - std::clamp(marks.progress, marks.watermark - longest_lookahead, marks.watermark);
 }
 
 }  // namespace
@@ -31,6 +31,7 @@ void count_frame(const FrameMarks& marks, Inflow& inflow) {
 PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
                        Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit)
     : setup_(setup),
+      slack_(setup.network.scenario().background.slack),
       real_pool_(real_pool),
       exchange_(exchange),
       watermarks_(watermarks),
@@ -59,7 +60,7 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   if (!transit_.receive(setup_.network, from, std::move(queues), marks->shipped)) return false;
   lock.lock();
   if (!follows(*marks, peer.latest) || earliest->at_gateways < peer.excused_until) return false;
-  count_frame(*marks, peer.inflow);
+  count_frame(*marks, PeerLookahead::kLongest + slack_, peer.inflow);
   const bool is_exact = exchange_.sync == Sync::kExact;
   if (is_exact &&
       (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))
@@ -118,7 +119,10 @@ void PeerIntake::slip(const Peer& peer, Entering& batch) {
   batch = {PackedCrossings{crossings}, true};
 }
 
+// A parked packet takes a third of the room while it is packed, and none in a worker's cache.
 bool PeerIntake::try_to_deal(Entering& batch) {
+  constexpr Nanos kUnpackAhead = std::chrono::milliseconds{6};
+  if (slack_ > Nanos{0} && batch.packets.earliest() > watermarks_.posted.least() + kUnpackAhead) return false;
   const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
   if (slot == nullptr) return false;
   batch.has_slipped ? dealer_.deal_by_routes(std::move(batch.packets), *slot)

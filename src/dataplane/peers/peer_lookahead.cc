@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/peers/handoff.hh"
+#include "dataplane/scheduler/parking.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -14,10 +15,11 @@ PeerLookahead::PeerLookahead(const Network& network, const Placement& placement,
       host_(host),
       handoff_time_(handoff_time(network)),
       most_(std::min(most, kLongest)),
+      slack_(network.scenario().background.slack),
       cursor_(timeline, EpochCursor::Needs::kLinks) {}
 
 void PeerLookahead::move_to(RunTime progress) {
-  while (measured_until_ < progress + kLongest && measure_next_epoch()) {
+  while (measured_until_ < progress + kLongest + slack_ && measure_next_epoch()) {
   }
   while (!epochs_.empty() && epochs_.front().end <= progress) epochs_.pop_front();
 }
@@ -26,14 +28,15 @@ RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
   RunTime earliest = earliest_at_gateways(progress);
   if (const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::end); epoch != epochs_.end())
     earliest = past_uplinks(network_, earliest, epoch->trail);
+  RunTime over_link = kNever;
   for (const Span& epoch : epochs_) {
-    earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
-    if (epoch.starts_slot && progress <= epoch.start)
+    over_link = std::min(over_link, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
+    if (epoch.start == epoch.slot_start && progress <= epoch.start)
       earliest = std::min(earliest, epoch.start + handoff_time_);
     // Any link that a packet is still on may end at one of the peer's new satellites.
     if (progress < epoch.start && contains(epoch.gainers, peer)) earliest = std::min(earliest, epoch.start);
   }
-  return earliest;
+  return std::min(earliest, after_parking(over_link));
 }
 
 RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
@@ -41,7 +44,15 @@ RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
   RunTime earliest = std::max(progress, measured_until_) + kMinLinkDelay;
   for (const Span& epoch : epochs_)
     earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_gateways);
-  return earliest;
+  return after_parking(earliest);
+}
+
+// For the packets that are due at `earliest` or later.
+RunTime PeerLookahead::after_parking(RunTime earliest) const {
+  if (slack_ == Nanos{0}) return earliest;
+  const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::slot_end);
+  if (epoch == epochs_.end()) return earliest;
+  return round_to_window(earliest) + parking_at(earliest, epoch->slot_start, epoch->slot_end, slack_);
 }
 
 bool PeerLookahead::measure_next_epoch() {
@@ -58,8 +69,8 @@ bool PeerLookahead::measure_next_epoch() {
   for (const CutLink& cut : cut_links_)
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
 
-  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), to_gateways, trail_in(network_, *epoch),
-                     epoch->start == slot.start, epoch->start == slot.start ? slot.moves.gainers : 0});
+  epochs_.push_back({epoch->start, epoch->end, slot.start, slot.end, std::move(to_host), to_gateways,
+                     trail_in(network_, *epoch), epoch->start == slot.start ? slot.moves.gainers : 0});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);
   return true;

@@ -9,8 +9,8 @@
 namespace skein {
 
 // How soon a packet that is at one of this host's routers can reach another host's: by the shortest link that
-// is cut between the two, or by way of a gateway. At a slot's start a downlink's queue can too. For one
-// thread.
+// is cut between the two, or by way of a gateway. At a slot's start a downlink's queue can too. With
+// slack, packets are parked on top of that. For one thread.
 class PeerLookahead {
  public:
   // More would save nothing, and would have to look through more epochs.
@@ -33,9 +33,9 @@ class PeerLookahead {
  private:
   struct Span {
     RunTime start{}, end{};
+    RunTime slot_start{}, slot_end{};
     std::vector<Nanos> to_host;
     Nanos to_gateways{}, trail{};
-    bool starts_slot = false;
     HostSet gainers = 0;  // Of satellites, at its start.
   };
 
@@ -44,13 +44,14 @@ class PeerLookahead {
     HostId to{};
   };
 
+  RunTime after_parking(RunTime earliest) const;
   bool measure_next_epoch();
   void find_cut_links(const Slot& slot);
 
   const Network& network_;
   const Placement& placement_;
   HostId host_;
-  Nanos handoff_time_, most_;
+  Nanos handoff_time_, most_, slack_;
   EpochCursor cursor_;
   RunTime measured_until_{};
   std::deque<Span> epochs_;

@@ -51,8 +51,10 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   // The marks are read before the queues that they cover.
   const RunTime progress = watermarks_.posted.least();
   const Watermarks::FromEdge& edge = watermarks_.edge_to[index_of(to)];
-  RunTime from_edge = edge.satellites.least(), from_workers = lookahead_.earliest_arrival(to, progress);
-  const RunTime edge_at_gateways = edge.gateways.least(),
+  const bool edge_sends = !setup_.network.scenario().background.has_slack();
+  RunTime from_edge = edge_sends ? edge.satellites.least() : kNever;
+  RunTime from_workers = lookahead_.earliest_arrival(to, progress);
+  const RunTime edge_at_gateways = edge_sends ? edge.gateways.least() : kNever,
                 workers_at_gateways = lookahead_.earliest_at_gateways(progress);
   // A loose peer's gateways do not trail. It needs no watermark from the edge, whose packets it has at once.
   const bool is_exact = exchange_.sync == Sync::kExact;

@@ -23,8 +23,10 @@ class Owners {
 
   explicit Owners(const Placement& placement)
       : placement_(placement),
-        by_epoch_{{0, placement.host_of_satellite}},
-        lost_in_(placement.hosts, UINT64_MAX) {}
+        by_epoch_(placement.moves),
+        lost_in_(placement.hosts, UINT64_MAX) {
+    by_epoch_[0] = placement.host_of_satellite;
+  }
 
   const std::vector<HostId>& latest() const { return by_epoch_.rbegin()->second; }
   uint64_t latest_epoch() const { return by_epoch_.rbegin()->first; }

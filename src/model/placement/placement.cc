@@ -22,6 +22,19 @@ Strain strain_of(const Demand& demand, std::span<const HostPower> powers, double
           std::ranges::any_of(powers, &HostPower::has_network) ? kBetweenMachines : kOnOneMachine};
 }
 
+void follow_cuts(const Network& network, Placement& placement) {
+  const std::vector<TimedCut>& cuts = network.scenario().background.cuts;
+  if (const unsigned needed = hosts_for(cuts); needed > placement.hosts) {
+    throw InputError(fmt::format("background.cuts needs {0} hosts, and this run has {1}; use --hosts {0}, or "
+                                 "remove the cuts for a slightly different answer",
+                                 needed, placement.hosts));
+  }
+  for (const TimedCut& cut : cuts) {
+    const uint64_t epoch = cut.at == RunTime{} ? 0 : network.epoch_at(cut.at - Nanos{1}) + 1;
+    (epoch == 0 ? placement.host_of_satellite : placement.moves[epoch_for_move(network, epoch)]) = cut.host_of;
+  }
+}
+
 }  // namespace
 
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
@@ -46,6 +59,7 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   for (const double speed : speeds)
     placement.shares.push_back(speed > 0 ? speed / total : 1.0 / placement.hosts);
   placement.host_of_satellite.resize(network.satellites());
+  follow_cuts(network, placement);
   if (placement.hosts == 1 || network.satellites() == 0) return placement;
   if (const uint32_t antennas = network.gateways() * network.scenario().gateway.antennas;
       antennas > kMaxAntennasOnHosts) {
@@ -53,6 +67,7 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
         "the gateways have {} antennas in all, and the limit on several hosts is {}; lower gateway.antennas",
         antennas, kMaxAntennasOnHosts));
   }
+  if (!network.scenario().background.cuts.empty()) return placement;
 
   constexpr unsigned kMostThreads = 8;
   const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, slots_to_survey(network, demand),

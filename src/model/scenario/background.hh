@@ -1,6 +1,9 @@
 #pragma once
 
+#include <vector>
+
 #include "base/time.hh"
+#include "model/scenario/cut.hh"
 
 namespace skein {
 
@@ -19,8 +22,15 @@ struct Background {
   Nanos lead{0};
   double hot = 0.8;  // With a lead: the load from which real packets meet a bucket's background exactly.
 
+  // The longest for which a synthetic packet is parked as it changes host, so that hosts wait less for each
+  // other. It is 0 because the answer then depends on the cut. Set it to 20 ms for a large offline run on
+  // several machines: journal/slack.md.
+  Nanos slack{0};
+  std::vector<TimedCut> cuts;  // With slack. If there are none, the run chooses them. No header has them.
+
+  bool has_slack() const { return slack > Nanos{0}; }
   bool has_lead() const { return lead > Nanos{0}; }
-  bool is_exact() const { return sample == 1 && !has_lead(); }
+  bool is_exact() const { return sample == 1 && !has_lead() && !has_slack(); }
   bool operator==(const Background&) const = default;
 };
 

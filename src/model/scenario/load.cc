@@ -11,6 +11,7 @@
 #include "model/scenario/migration.hh"
 #include "model/scenario/read_background.hh"
 #include "model/scenario/read_lead.hh"
+#include "model/scenario/read_slack.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/sample.hh"
@@ -117,6 +118,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   check_lead(reading);
+  check_slack(reading);
   read_study(reading);
   require_heirs_of_defaults(reading, table);
   require_uses_of_variables(reading);

@@ -30,6 +30,8 @@ Timeline::State::State(const Network& of, const TimelineOptions& options)
       keeps_time(options.keeps_time),
       ring(std::bit_ceil(ahead.links + kSpareEpochs)),
       events(of, options.first_orders) {
+  placements = options.moves;
+  for (const auto& [epoch, host_of] : placements) events.add_empty_change(epoch);
   held_from = options.held_from.value_or(EpochGate::kOpen);
   move_gate();
 }

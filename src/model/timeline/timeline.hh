@@ -28,6 +28,7 @@ struct TimelineOptions {
   Nanos stagger{};
   // For each satellite, its host at the start. It may be empty for one host.
   std::vector<HostId> host_of_satellite;
+  std::map<uint64_t, std::vector<HostId>> moves;  // By epoch, as from Timeline::place_from().
   // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
   // For one of several hosts. Large route tables then lack the rows of other hosts' satellites.

@@ -174,6 +174,7 @@ Json background_json(const Background& background) {
   Json json = Json::object();
   if (background.sample < 1) json["sample"] = background.sample;
   if (background.has_lead()) json["lead_ns"] = background.lead.count();
+  if (background.has_slack()) json["slack_ns"] = background.slack.count();
   return json;
 }
 

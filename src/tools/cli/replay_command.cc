@@ -74,6 +74,8 @@ class ReplayCommand final : public Command {
     const TemporaryFolder scratch(data_home());
     Recording recording(folder_of_run(scratch.path() / "run"), sets_);
     if (exact_) recording.bundle = with_exact_background(std::move(recording.bundle));
+    if (!exact_ && hosts_.count == 0 && hosts_.cluster.empty())
+      hosts_.count = hosts_for(recording.header.background.cuts);
     const fs::path replayed = out_.empty() ? scratch.path() / "replay" : out_;
     replay(recording, scratch.path() / "entries", replayed);
     return exact_ ? show(ExactComparison(recording, replayed, strict_))

@@ -52,9 +52,11 @@ class SweepCommand final : public Command {
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
     if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
+    std::optional<unsigned> hosts;
+    if (request_.hosts > 0 || request_.cluster.empty()) hosts = std::max(request_.hosts, 1U);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
-                         arms_);
+                         arms_, hosts);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =

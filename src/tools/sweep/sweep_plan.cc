@@ -13,6 +13,7 @@
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
 #include "tools/sweep/possible_checks.hh"
+#include "tools/sweep/shared_cuts.hh"
 
 namespace skein {
 namespace {
@@ -82,7 +83,7 @@ ScenarioBundle PlannedRun::bundle() const {
 
 SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides,
                      std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline,
-                     std::vector<std::string> arms)
+                     std::vector<std::string> arms, std::optional<unsigned> hosts)
     : origin_(scenario.filename()),
       file_(std::filesystem::absolute(scenario)),
       working_folder_(working_folder_of(scenario)),
@@ -103,13 +104,19 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   std::set<Nanos> offsets;  // A seed may draw them.
   std::set<Nanos> epochs;
   for (size_t round = 0; round < rounds; ++round) {
+    SharedCuts cuts{hosts};
     for (const std::vector<std::string>& values : choices) {
       Overrides own = overrides;
       if (has_arms) own.arm = values.front();
       for (size_t axis = has_arms ? 1 : 0; axis < axes_.size(); ++axis)
         own.varied.push_back(fmt::format("{}={}", axes_[axis].key, values[axis]));
       if (!seeds.empty()) own.varied.push_back(fmt::format("seed={}", seeds[round]));
-      const LoadedScenario loaded = source.load(own);
+      LoadedScenario loaded = source.load(own);
+      if (const Background& background = loaded.scenario.background;
+          background.has_slack() && background.cuts.empty()) {
+        own.background["cuts"] = cuts.value_for(loaded.scenario);
+        loaded = source.load(own);
+      }
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
       if (round == 0 || is_new_sky || !loaded.scenario.events.empty())
         check_sky_of(loaded.scenario, round > 0);

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "model/scenario/load.hh"
@@ -37,9 +38,11 @@ struct PlannedRun {
 // that is edited meanwhile changes nothing.
 class SweepPlan {
  public:
-  // With no seeds it uses the scenario's, and with no `arms` all that it has. Throws InputError.
+  // With no seeds it uses the scenario's, and with no `arms` all that it has. `hosts` are each run's,
+  // if that is known yet. Throws InputError.
   SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides, std::vector<GridAxis> axes,
-            const std::vector<uint64_t>& seeds, bool offline, std::vector<std::string> arms = {});
+            const std::vector<uint64_t>& seeds, bool offline, std::vector<std::string> arms = {},
+            std::optional<unsigned> hosts = 1);
   SweepPlan(const SweepPlan&) = delete;
 
   // Its first scenario's.

@@ -53,6 +53,21 @@ inline std::string random_outages(Random& random, std::initializer_list<const ch
   return toml;
 }
 
+// Gives it slack, a cut with no regard to links, and a few moves.
+inline Scenario with_random_slack(Scenario scenario, Random& random, unsigned hosts) {
+  scenario.background.slack = std::chrono::milliseconds{pick(random, {1, 20})};
+  const uint32_t satellites = Network{scenario}.satellites();
+  TimedCut cut{.host_of = std::vector<HostId>(satellites)};
+  for (; cut.at < RunTime{scenario.duration}; cut.at += std::chrono::milliseconds{1 + random.below(400)}) {
+    for (uint32_t runs = cut.at == RunTime{} ? 30 : 3; runs > 0; --runs) {
+      const uint32_t from = random.below(satellites), most = std::min(satellites - from, satellites / 4);
+      std::fill_n(cut.host_of.begin() + from, 1 + random.below(most), static_cast<HostId>(random.below(hosts)));
+    }
+    scenario.background.cuts.push_back(cut);
+  }
+  return scenario;
+}
+
 // Named g0 and on.
 inline std::string random_gateways(Random& random, int count, int most_lat) {
   std::string toml;
@@ -145,6 +160,19 @@ inline void expect_synthetic_totals(const Totals& totals, const Totals& expected
   EXPECT_EQ(totals.synthetic_digest, expected.synthetic_digest);
   EXPECT_EQ(totals.releases.out_of_order, 0U);
   EXPECT_EQ(totals.in_flight, 0U);
+}
+
+// The cluster may have a host more than the cuts use.
+inline void compare_with_slack(const Scenario& scenario, Random& random) {
+  const unsigned hosts = 2 + random.below(4), workers = pick(random, {1, 2, 3});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers", hosts, workers));
+  const Network network{with_random_slack(scenario, random, hosts)};
+  const ReferenceRun expected = run_reference_model(network);
+  TestCluster cluster{network, hosts + random.below(2), workers};
+  cluster.delay_at_random(random);
+  expect_synthetic_totals(cluster.run_offline(), expected.totals);
+  expect_loads(cluster, expected.tallies);
+  EXPECT_NE(expected.totals.synthetic_digest, run_reference_model(Network{scenario}).totals.synthetic_digest);
 }
 
 }  // namespace skein

@@ -63,6 +63,9 @@ struct Event {
   bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
   reference::Header header;
   RunTime delivered_from{};
+  // Only with slack: the host that has it, and how long it has been parked.
+  std::optional<HostId> host;
+  Nanos parked{0};
 
   // At one time and node, synthetic packets go first.
   auto rank() const {
@@ -260,7 +263,7 @@ class Model {
            .delivered_class =
                has_class ? traffic_class_of(event.header.dscp, event.header.ecn) : TrafficClass::kUnknown});
     }
-    if (fate == Fate::kDelivered) totals_.synthetic_delay_ns += (event.time - event.packet.born).count();
+    if (fate == Fate::kDelivered) totals_.synthetic_delay_ns += (event.time - event.packet.born - event.parked).count();
     totals_.synthetic.delivered += fate == Fate::kDelivered ? 1 : 0;
     totals_.synthetic.queue_full += fate == Fate::kQueueFull ? 1 : 0;
     totals_.synthetic.no_link += fate == Fate::kNoLink ? 1 : 0;
@@ -282,12 +285,47 @@ class Model {
       event.bound_for = serving;
     }
 
+    if (network_.scenario().background.has_slack() && is_parked(event, slot)) return;
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
     if (event.takes_fibre || stays_on_ground(event))
       return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
     if (has_no_way(event, slot)) return end(event, Fate::kNoLink, why_no_way(event, slot));
     if (!network_.is_satellite(event.node) || !is_managed(event, event.node, event.time))
       pass_router(event, epoch);
+  }
+
+  // A cut holds from the first slot that starts at its time or later.
+  std::optional<HostId> host_of(NodeId satellite, const Slot& slot) const {
+    std::optional<HostId> host;
+    for (const TimedCut& cut : network_.scenario().background.cuts) {
+      if (cut.at <= slot.start && satellite != kNoNode) host = cut.host_of[index_of(satellite)];
+    }
+    return host;
+  }
+
+  // A terminal's uplink and a gateway's belong to the host of the satellite that they reach. A packet with no
+  // way on stays where it is.
+  bool is_parked(Event& event, const Slot& slot) {
+    NodeId satellite = event.node;
+    if (!network_.is_router(event.node)) {
+      satellite = slot.satellite_of[network_.terminal_of(event.node)];
+    } else if (slot.column_of[index_of(event.packet.to)] == RouteTable::kUnreachable) {
+      return false;
+    } else if (!network_.is_satellite(event.node)) {
+      const uint8_t port = port_for(event, slot);
+      if (port >= RouteTable::kHere) return false;
+      satellite = slot.links[slot.first_link[index_of(event.node)] + port].to;
+    }
+    const std::optional<HostId> before = std::exchange(event.host, host_of(satellite, slot));
+    if (!before || before == event.host) return false;
+    const int64_t windows_before = (event.time - slot.start) / kWindow;
+    const int64_t windows_after = (slot.end - slot.start) / kWindow - windows_before - 1;
+    const Nanos parked = std::min<Nanos>(network_.scenario().background.slack,
+                                         std::min(windows_before, windows_after) * kWindow * 24 / 1000);
+    event.time += parked;
+    event.parked += parked;
+    events_.push(event);
+    return true;
   }
 
   reference::Router router_for(const Event& event, const Slot& slot) const {
@@ -481,6 +519,7 @@ class Model {
     const auto send_on = [=, this](Event event, RunTime now, TickTime enters) {
       const Epoch& epoch = sky_->at(now);
       event.time = from == to ? now : std::max(event.time, epoch.start);
+      event.host = host_of(network_.is_satellite(from) ? from : to, *epoch.slot);  // A queue moves whole.
       if (!network_.is_router(event.packet.to))
         event.bound_for = epoch.slot->satellite_of[network_.terminal_of(event.packet.to)];
       from == to ? pass_router(event, epoch) : take_link(event, epoch, to, enters);
@@ -535,6 +574,7 @@ class Model {
         end(one, Fate::kNoLink, is_down ? Detail::kNoRoute : Detail::kHandover);
       } else {
         one.time = std::max(again, from_ticks(one.enters));
+        one.host = host_of(network_.is_satellite(from) ? from : to, *epoch.slot);
         again = one.time + std::chrono::ceil<Nanos>(pace.time_for(one.header.bytes));
         events_.push(one);
       }
@@ -662,7 +702,9 @@ class Model {
                   .packet = event.packet,
                   .node = next == kNoNode ? event.node : next,
                   .hops = event.hops + 1,
-                  .header = event.header});
+                  .header = event.header,
+                  .host = event.host,
+                  .parked = event.parked});
   }
 
   void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server, RunTime enters) {

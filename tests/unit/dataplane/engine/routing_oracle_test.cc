@@ -65,7 +65,19 @@ TEST_P(RoutingOracle, WeightsNextHopsSplitsAndBlackHolesEndAsInThePlainModel) {
   EXPECT_EQ(totals.synthetic_digest, expected.totals.synthetic_digest);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 5));
+TEST_P(RoutingOracle, ParkedPacketsKeepToTheirSplits) {
+  Random random{key_of(GetParam(), 87)};
+  std::string toml = scenario_to_steer(random);
+  for (const char* refused : {"  { from = \"gateway\", to = \"surfers\"", "changes = "}) {
+    const size_t line = toml.find(refused);
+    toml.erase(line, toml.find('\n', line) - line);
+  }
+  SCOPED_TRACE(toml);
+  const double share_of_routes = pick(random, {0.0, 0.02, 0.06});
+  compare_with_slack(with_random_routing(scenario_from_toml(toml), random, at_ms(300), share_of_routes), random);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 61));
 
 }  // namespace
 }  // namespace skein
