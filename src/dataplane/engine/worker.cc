@@ -185,6 +185,7 @@ void Worker::adopt_epoch(RunTime start) {
   }
   buckets_.adopt(*epoch_);
   forwarder_.adopt(*epoch_);
+  note_draining_links();
   if (desk_) desk_->adopt(*epoch_);
   // The front records the epochs, as real packets meet them.
   if (tap_) return tap_->adopt(*epoch_);
@@ -197,6 +198,15 @@ void Worker::adopt_epoch(RunTime start) {
   const bool keeps_time = !setup_.is_offline() && !setup_.clock->is_skipping();
   ledger_.apply(number_, *epoch_, keeps_time ? setup_.clock->now() : start, waited && keeps_time,
                 is_after_end);
+}
+
+void Worker::note_draining_links() {
+  draining_.note(*epoch_);
+  draining_lookahead_ = PeerLookahead::kLongest;
+  draining_.for_each(*epoch_, [this](NodeId from, NodeId to, Nanos delay) {
+    if (buckets_.runs(*epoch_->slot, from) && !buckets_.runs(*epoch_->slot, to))
+      draining_lookahead_ = std::min(draining_lookahead_, delay);
+  });
 }
 
 void Worker::receive() {
@@ -218,6 +228,7 @@ Nanos Worker::lookahead_in_next_epoch(RunTime now) {
   const Epoch* const next = now + kFarthest >= epoch_end_ ? cursor_.try_at(epoch_end_) : nullptr;
   // Between hosts, a slot starts with handoffs.
   if (next == nullptr || (next->slot != epoch_->slot && setup_.placement.hosts > 1)) return kWindow;
+  if (draining_.may_be_in(*next)) return kWindow;
   return std::min(buckets_.lookahead_in(*next).value_or(kWindow), kFarthest);
 }
 
@@ -239,7 +250,7 @@ void Worker::note_holdings() {
 // holds for a satellite that is now another's.
 void Worker::flush() {
   const RunTime now = arrivals_.now();
-  const Nanos lookahead = std::min({buckets_.lookahead(), cell_lookahead_, PeerLookahead::kLongest});
+  const Nanos lookahead = std::min({buckets_.lookahead(), cell_lookahead_, draining_lookahead_});
   const RunTime watermark =
       std::min({post_.flush(now), now + lookahead, epoch_end_ + lookahead_in_next_epoch(now)});
   const RunTime slot_end = dispatcher_.present_until();

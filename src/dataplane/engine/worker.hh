@@ -9,6 +9,7 @@
 #include "dataplane/engine/lull.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/uplink_mover.hh"
+#include "dataplane/peers/draining_links.hh"
 
 namespace skein {
 
@@ -57,6 +58,7 @@ class Worker final : public Task {
   bool has_moved_in(RunTime start);
   void run_window();
   void adopt_epoch(RunTime start);
+  void note_draining_links();
   void receive();
   std::span<Packet> due_for_hops() {
     return desk_ ? desk_->end_spent_copies(due_.packets()) : due_.packets();
@@ -102,6 +104,8 @@ class Worker final : public Task {
   Forwarder forwarder_;
   LongWaits long_waits_;
 
+  DrainingLinks draining_{setup_.network};
+  Nanos draining_lookahead_{};
   uint64_t releases_ = 0;       // As of the last whole millisecond.
   std::optional<RunTime> now_;  // As last read.
 };

@@ -68,6 +68,11 @@ bool PeerLookahead::measure_next_epoch() {
   std::vector<Nanos> to_host(placement_.hosts, most_);
   for (const CutLink& cut : cut_links_)
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
+  draining_.note(*epoch);
+  draining_.for_each(*epoch, [&](NodeId from, NodeId to, Nanos delay) {
+    Nanos& least = to_host[index_of(slot.host_of[index_of(to)])];
+    if (slot.host_of[index_of(from)] == host_) least = std::min(least, delay);
+  });
 
   epochs_.push_back({epoch->start, epoch->end, slot.start, slot.end, std::move(to_host), to_gateways,
                      trail_in(network_, *epoch), epoch->start == slot.start ? slot.moves.gainers : 0});

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "dataplane/peers/draining_links.hh"
 #include "model/placement/placement.hh"
 #include "model/timeline/timeline.hh"
 
@@ -55,6 +56,7 @@ class PeerLookahead {
   EpochCursor cursor_;
   RunTime measured_until_{};
   std::deque<Span> epochs_;
+  DrainingLinks draining_{network_};
   // Of the latest slot.
   bool has_satellites_ = true;
   std::vector<CutLink> cut_links_;
