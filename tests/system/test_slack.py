@@ -1,0 +1,142 @@
+"""background.slack: a result holds its cuts, and what parking would get wrong is refused."""
+
+import signal
+import time
+import tomllib
+
+import pytest
+from support.program import BAD_INPUT, DEGRADED, VALID
+from support.scenario import SHELL, background_load, scenario
+
+SLOT_NS = 1_500_000_000
+OFFLINE = ("--offline", "--hosts", 3)
+
+
+def world(**settings):
+    return scenario(
+        **{
+            "shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"}],
+            "time": {"dilation": 10, "epoch": "100 ms"},
+            "background": {"slack": "20 ms"},
+            **background_load(),
+            **settings,
+        }
+    )
+
+
+def with_cuts(*cuts):
+    return world(background={"slack": "20 ms", "cuts": [{"at": at, "hosts": hosts} for at, hosts in cuts]})
+
+
+def digest(result):
+    return result.summary["synthetic"]["digest"]
+
+
+def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
+    run = skein.start_run(world(), *OFFLINE)
+    result = run.result(VALID)
+    assert "slack 20 ms" in run.output
+    assert result.summary["background"] == {"slack_ns": 20_000_000}
+    assert result.summary["repeatable"] and not result.summary["exact"]
+    assert "synthetic digest: identical" in skein("replay", result.folder).stdout
+
+    stored = result.folder / "scenario.toml"
+    assert digest(skein.run(stored, "--offline", "--hosts", 4, "--workers", 2)) == digest(result)
+    assert "use --hosts 3" in skein("run", stored, "--offline", expect=BAD_INPUT).stderr
+
+    exact = skein.run(stored, "--offline", "--set", "background.slack=0s")
+    assert exact.summary["exact"] and digest(exact) != digest(result)
+    ours, theirs = result.summary["synthetic"], exact.summary["synthetic"]
+    assert ours["offered"] == theirs["offered"]
+    assert ours["mean_delay_ns"] == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
+
+
+def test_a_cut_holds_from_the_next_slots_start(skein):
+    first, second = ("0 s", "0*144 1*144"), "0*96 2*96 1*96"
+    early, on_time = (skein.run(with_cuts(first, (at, second)), *OFFLINE) for at in ("310 ms", "1.5 s"))
+    assert {move["time_ns"] for move in early.summary["moves"]} == {SLOT_NS}
+    assert digest(early) == digest(on_time) != digest(skein.run(with_cuts(first), *OFFLINE))
+
+
+def test_the_arms_of_a_sweep_share_a_cut(skein):
+    """Alone, traffic in the north would be cut otherwise."""
+    groups = [{"name": "users", "count": 2000, "lat": 45, "lon": 0, "radius": "2000 km"}]
+    file = skein.write(world(terminals=groups, duration="500 ms"))
+
+    def cut_of(folder):
+        (cut,) = tomllib.loads((folder / "scenario.toml").read_text())["background"]["cuts"]
+        return cut["hosts"]
+
+    alone = [skein.run(file, *OFFLINE, "--set", f"terminals.users.lon={lon}") for lon in (0, 100)]
+    assert cut_of(alone[0].folder) != cut_of(alone[1].folder)
+    out = skein.folder / "sweep"
+    skein("sweep", file, *OFFLINE, "--vary", "terminals.users.lon=0,100", "--out", out)
+    cuts = [cut_of(path.parent) for path in out.glob("runs/*/summary.json")]
+    assert len(cuts) == 2 and cuts[0] == cuts[1]
+
+
+@pytest.mark.faults
+def test_planes_leave_a_slow_host_and_a_replay_follows_them(machines):
+    hosts = machines(3)
+    hosts.start()
+    skein = hosts.skein
+    run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
+    skein.wait_for_run_time(run, 0, *hosts.options)
+    while not skein("status", "--json", *hosts.options).json()["moves"]:
+        for _ in range(10):
+            hosts.signal(["h2"], signal.SIGSTOP)
+            time.sleep(0.06)
+            hosts.signal(["h2"], signal.SIGCONT)
+            time.sleep(0.015)
+    skein("stop", *hosts.options)
+    result = run.result(None)
+    moves = {move["time_ns"] for move in result.summary["moves"]}
+    assert {time_ns % SLOT_NS for time_ns in moves} == {0}
+    replay = skein.folder / "replay"
+    assert "synthetic digest: identical" in skein("replay", result.folder, "--out", replay, expect=None).stdout
+
+
+@pytest.mark.faults
+def test_it_takes_no_live_change_and_stops_when_a_host_is_lost(machines):
+    hosts = machines(3)
+    hosts.start()
+    skein = hosts.skein
+    run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
+    skein.wait_for_run_time(run, 1, *hosts.options)
+    refusal = skein("event", "node=s/1/1", "down=true", *hosts.options, expect=BAD_INPUT)
+    assert "takes no live changes" in refusal.stderr
+    hosts.kill(["h1"])
+    result = run.result(DEGRADED)
+    assert result.lost_hosts == {"h1"} and result.summary["stopped"]["reason"] == "host_loss"
+
+
+USERS = {"from": "users", "to": "users", "model": "bulk"}
+
+
+@pytest.mark.parametrize(
+    "settings, cause",
+    [
+        (world(traffic=[USERS]), "users that back off"),
+        (world(cells=[{"name": "c", "endpoints": ["london"], "rate": "10 Mbit/s"}]), "[[cells]]"),
+        (world(routing={"controller": "true"}), "controller"),
+        (world(changes=[{"known": "1 s", "node": "s/1/1", "down": True}]), "[[changes]]"),
+        (world(on_host_loss="continue"), "on_host_loss"),
+        (world(background={"slack": "20 ms", "lead": "1 s"}), "background.lead"),
+        (world(background={"slack": "20 us"}), "too short"),
+        (with_cuts(("1 s", "0*288")), "the first cut is at 0 s"),
+        *(
+            (with_cuts(("0 s", hosts)), "no cut of these 288")
+            for hosts in ("0*287", "0*289", "64*288", "0*288 1", "0*288 x", "0*-1", "")
+        ),
+    ],
+)
+def test_what_it_would_get_wrong_is_refused(skein, settings, cause):
+    assert cause in skein("run", skein.write(settings), *OFFLINE, expect=BAD_INPUT).stderr
+
+
+def test_real_packets_are_refused(skein):
+    table = skein.folder / "packets.csv"
+    table.write_text("sent_ns,from,to,bytes\n0,london,new-york,100\n")
+    for options in ((), ("--offline", "--packets", table)):
+        refusal = skein("run", skein.write(world()), "--hosts", 2, *options, expect=BAD_INPUT)
+        assert "parks only synthetic packets" in refusal.stderr
