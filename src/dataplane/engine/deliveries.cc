@@ -49,7 +49,10 @@ namespace skein {
 HWY_EXPORT(deliver_all);
 
 Deliveries::Deliveries(Pools& pools, Fates& fates, bool has_slack)
-    : buffers_(pools.buffers), fates_(fates), has_slack_(has_slack), wheel_(pools.expected_per_worker, pools.capacity()) {}
+    : buffers_(pools.buffers),
+      fates_(fates),
+      has_slack_(has_slack),
+      wheel_(pools.expected_per_worker, pools.capacity()) {}
 
 void Deliveries::run(LatenessMeter& lateness) {
   const RunTime start = wheel_.now();

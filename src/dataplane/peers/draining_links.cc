@@ -17,7 +17,8 @@ void DrainingLinks::note(const Epoch& epoch) {
   if (!may_be_in(epoch)) return;
   if (epoch.start == slot.start && !network_.scenario().handover.drop_in_flight) {
     for (const Link& link : slot.ended_links) {
-      if (network_.is_satellite(std::max(link.from, link.to))) ended_.push_back({link.from, link.to, slot.start});
+      if (network_.is_satellite(std::max(link.from, link.to)))
+        ended_.push_back({link.from, link.to, slot.start});
     }
   }
   // A packet may wait at its satellite, and then for the link. A live change can slow either.

@@ -22,9 +22,7 @@ class Owners {
   };
 
   explicit Owners(const Placement& placement)
-      : placement_(placement),
-        by_epoch_(placement.moves),
-        lost_in_(placement.hosts, UINT64_MAX) {
+      : placement_(placement), by_epoch_(placement.moves), lost_in_(placement.hosts, UINT64_MAX) {
     by_epoch_[0] = placement.host_of_satellite;
   }
 

@@ -25,13 +25,15 @@ Strain strain_of(const Demand& demand, std::span<const HostPower> powers, double
 void follow_cuts(const Network& network, Placement& placement) {
   const std::vector<TimedCut>& cuts = network.scenario().background.cuts;
   if (const unsigned needed = hosts_for(cuts); needed > placement.hosts) {
-    throw InputError(fmt::format("background.cuts needs {0} hosts, and this run has {1}; use --hosts {0}, or "
-                                 "remove the cuts for a slightly different answer",
-                                 needed, placement.hosts));
+    throw InputError(
+        fmt::format("background.cuts needs {0} hosts, and this run has {1}; use --hosts {0}, or "
+                    "remove the cuts for a slightly different answer",
+                    needed, placement.hosts));
   }
   for (const TimedCut& cut : cuts) {
     const uint64_t epoch = cut.at == RunTime{} ? 0 : network.epoch_at(cut.at - Nanos{1}) + 1;
-    (epoch == 0 ? placement.host_of_satellite : placement.moves[epoch_for_move(network, epoch)]) = cut.host_of;
+    (epoch == 0 ? placement.host_of_satellite : placement.moves[epoch_for_move(network, epoch)]) =
+        cut.host_of;
   }
 }
 

@@ -25,14 +25,15 @@ struct Placement {
   std::vector<HostId> host_of_endpoint;
   // Of the work, that each host should be ready for: what it was given, and at least what its speed is worth.
   std::vector<double> shares;
-  std::optional<PlaneCutter> cutter;  // With more than one host, unless the scenario has cuts.
+  std::optional<PlaneCutter> cutter;              // With more than one host, unless the scenario has cuts.
   std::map<uint64_t, std::vector<HostId>> moves;  // The scenario's later cuts, by their first epochs.
 };
 
 // The first epoch from this one on in which satellites may change host. With slack a move starts no slot of
 // its own, since parking would not have tapered for it.
 inline uint64_t epoch_for_move(const Network& network, uint64_t epoch) {
-  return network.scenario().background.has_slack() && epoch > 0 ? network.calendar().slot_end(epoch - 1) : epoch;
+  return network.scenario().background.has_slack() && epoch > 0 ? network.calendar().slot_end(epoch - 1)
+                                                                : epoch;
 }
 
 // Without `powers` the hosts are alike. Throws InputError if an endpoint asks for a host that is not in

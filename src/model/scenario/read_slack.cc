@@ -18,9 +18,10 @@ void read_cuts(Reading& reading, Section& background) {
       section->refuse("at", "the first cut is at 0 s, and the others follow in order");
     std::optional<std::vector<HostId>> host_of = parse_runs(section->text("hosts"), satellites);
     if (!host_of) {
-      section->refuse("hosts", fmt::format("this is no cut of these {} satellites, as \"0*{} 1*{}\" would be; "
-                                           "remove background.cuts to have the sky cut afresh",
-                                           satellites, satellites / 2, satellites - satellites / 2));
+      section->refuse("hosts",
+                      fmt::format("this is no cut of these {} satellites, as \"0*{} 1*{}\" would be; "
+                                  "remove background.cuts to have the sky cut afresh",
+                                  satellites, satellites / 2, satellites - satellites / 2));
     }
     cuts.push_back({at, std::move(*host_of)});
   }

@@ -21,7 +21,9 @@ struct Identity {
   void note_copy() { word |= kCopied; }
   // With slack, which no connection has: how long it has been parked between hosts.
   std::chrono::microseconds parked() const { return std::chrono::microseconds{word / kParkedMicrosecond}; }
-  void add_parked(std::chrono::microseconds more) { word += static_cast<uint32_t>(more.count()) * kParkedMicrosecond; }
+  void add_parked(std::chrono::microseconds more) {
+    word += static_cast<uint32_t>(more.count()) * kParkedMicrosecond;
+  }
 
   RunTime born{};
   uint32_t flow = 0;

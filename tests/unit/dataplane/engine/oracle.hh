@@ -61,7 +61,8 @@ inline Scenario with_random_slack(Scenario scenario, Random& random, unsigned ho
   for (; cut.at < RunTime{scenario.duration}; cut.at += std::chrono::milliseconds{1 + random.below(400)}) {
     for (uint32_t runs = cut.at == RunTime{} ? 30 : 3; runs > 0; --runs) {
       const uint32_t from = random.below(satellites), most = std::min(satellites - from, satellites / 4);
-      std::fill_n(cut.host_of.begin() + from, 1 + random.below(most), static_cast<HostId>(random.below(hosts)));
+      std::fill_n(cut.host_of.begin() + from, 1 + random.below(most),
+                  static_cast<HostId>(random.below(hosts)));
     }
     scenario.background.cuts.push_back(cut);
   }

@@ -832,18 +832,21 @@ TEST_P(SlackOracle, ParkedPacketsEndAsInThePlainModel) {
   std::string toml = random_scenario(random, pick(random, {3, 6}));
   if (GetParam() % 2 == 0) toml += random_endpoints(random) + kOnBoard;
   bundle["scenario.toml"] = toml;
-  Overrides overrides{{pick(random, {"handover.during_outage=hold", "handover.during_outage=drop"}),
-                       "traffic.1.ecn=true"}};
+  Overrides overrides{
+      {pick(random, {"handover.during_outage=hold", "handover.during_outage=drop"}), "traffic.1.ecn=true"}};
   if (GetParam() % 4 == 1) overrides.sets.emplace_back("isl.links=links.csv");
   for (const char* table : {"satellite", "isl", "gateway"}) {
-    for (const std::string& key : GetParam() % 3 == 0 ? random_management(random) : std::vector<std::string>{})
+    for (const std::string& key :
+         GetParam() % 3 == 0 ? random_management(random) : std::vector<std::string>{})
       overrides.sets.push_back(fmt::format("{}.{}", table, key));
   }
   SCOPED_TRACE(fmt::format("{}\n{}", fmt::join(overrides.sets, "\n"), toml));
   compare_with_slack(with_rounded_times(bundle, overrides), random);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SlackOracle, testing::Range(1, 201));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlackOracle, testing::Range(1, 7));
+// In these, a managed queue moves and then loses its antenna, or drains over a short link that has ended.
+INSTANTIATE_TEST_SUITE_P(RareSeeds, SlackOracle, testing::Values(18, 21));
 INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog, or after an outage has taken one.

@@ -263,7 +263,8 @@ class Model {
            .delivered_class =
                has_class ? traffic_class_of(event.header.dscp, event.header.ecn) : TrafficClass::kUnknown});
     }
-    if (fate == Fate::kDelivered) totals_.synthetic_delay_ns += (event.time - event.packet.born - event.parked).count();
+    if (fate == Fate::kDelivered)
+      totals_.synthetic_delay_ns += (event.time - event.packet.born - event.parked).count();
     totals_.synthetic.delivered += fate == Fate::kDelivered ? 1 : 0;
     totals_.synthetic.queue_full += fate == Fate::kQueueFull ? 1 : 0;
     totals_.synthetic.no_link += fate == Fate::kNoLink ? 1 : 0;

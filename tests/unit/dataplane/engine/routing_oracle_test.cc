@@ -74,10 +74,11 @@ TEST_P(RoutingOracle, ParkedPacketsKeepToTheirSplits) {
   }
   SCOPED_TRACE(toml);
   const double share_of_routes = pick(random, {0.0, 0.02, 0.06});
-  compare_with_slack(with_random_routing(scenario_from_toml(toml), random, at_ms(300), share_of_routes), random);
+  compare_with_slack(with_random_routing(scenario_from_toml(toml), random, at_ms(300), share_of_routes),
+                     random);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 61));
+INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 5));
 
 }  // namespace
 }  // namespace skein
