@@ -76,24 +76,31 @@ def test_the_arms_of_a_sweep_share_a_cut(skein):
 
 
 @pytest.mark.faults
-def test_planes_leave_a_slow_host_and_a_replay_follows_them(machines):
+def test_planes_leave_a_slow_host_and_a_rerun_follows_them(machines):
     hosts = machines(3)
     hosts.start()
     skein = hosts.skein
     run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
     skein.wait_for_run_time(run, 0, *hosts.options)
-    while not skein("status", "--json", *hosts.options).json()["moves"]:
+    while not (moves := skein("status", "--json", *hosts.options).json()["moves"]):
         for _ in range(10):
             hosts.signal(["h2"], signal.SIGSTOP)
             time.sleep(0.06)
             hosts.signal(["h2"], signal.SIGCONT)
             time.sleep(0.015)
+    seconds = moves[0]["time_ns"] // 10**9 + 2
+    skein.wait_for_run_time(run, seconds + 1, *hosts.options)
     skein("stop", *hosts.options)
     result = run.result(None)
-    moves = {move["time_ns"] for move in result.summary["moves"]}
-    assert {time_ns % SLOT_NS for time_ns in moves} == {0}
-    replay = skein.folder / "replay"
-    assert "synthetic digest: identical" in skein("replay", result.folder, "--out", replay, expect=None).stdout
+    assert {move["time_ns"] % SLOT_NS for move in result.summary["moves"]} == {0}
+
+    # A stopped run's digest is not comparable, but its whole seconds are.
+    again = skein.run(result.folder / "scenario.toml", *OFFLINE, "--set", f"duration={seconds + 1}s")
+    first, second = (
+        [row for row in each.table("seconds") if row["second"] < seconds] for each in (result, again)
+    )
+    assert first == second and len(first) == 3 * seconds
+    assert again.summary["moves"][0] == moves[0]
 
 
 @pytest.mark.faults
@@ -117,7 +124,7 @@ USERS = {"from": "users", "to": "users", "model": "bulk"}
     "settings, cause",
     [
         (world(traffic=[USERS]), "users that back off"),
-        (world(cells=[{"name": "c", "endpoints": ["london"], "rate": "10 Mbit/s"}]), "[[cells]]"),
+        (world(cells=[{"members": "london", "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"}]), "[[cells]]"),
         (world(routing={"controller": "true"}), "controller"),
         (world(changes=[{"known": "1 s", "node": "s/1/1", "down": True}]), "[[changes]]"),
         (world(on_host_loss="continue"), "on_host_loss"),
