@@ -509,6 +509,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.6.0
 
+- [An ended link's packets outran the lookahead](ended-link-outruns-the-lookahead.md)
 - [A LAN had no broadcast address](lan-has-no-broadcast-address.md)
 - [A route could not name an endpoint's next hop](next-hop-cannot-be-named-in-a-route.md)
 - [A packet that an endpoint's own rule routes elsewhere was recorded as dropped](policy-routed-packet-shares-a-failed-search.md)
