@@ -61,6 +61,8 @@ These are the first chooser's figures, from `bench/lead_error.py`, with a lead o
 
 No `valid` ring was off. A learnt pair is rough for its first lead, which is a sixth of such a short run. The listed rings that were `late` had a cold link of 100 Mbit/s, where real packets waited for each other. The benchmarks missed the aim of 1 point in up to 5 of their 42 or 400 pairs. In 3 s a ping has 130 packets, so one of them is 0.8 points, and these runs cannot tell error from noise.
 
+[The chooser has since changed](../src/model/placement/hot_buckets.cc). An independent check of the later one, by a model, found a world that seemed biased by 5 ms and 4 points: a chain of five full satellites, with flows both ways. The guess was that copies ended too soon. But carrying them all the way erred by 10 ms in the other direction, and the exact model itself moved by 7 ms and 13 points when the real packets came from 20 µs to 3 ms later. One shift of 3 µs had hidden that.
+
 ## Cost
 
 Halyard at scale 1, offline for 4 s on one worker, with 104,000 real packets and no list of pairs. These are `perf`'s samples, from one run each, on a machine with a load of 200.
