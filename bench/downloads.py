@@ -116,8 +116,10 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--congestion-control", default="bbr")
     parser.add_argument("--cores", help="as for skein run")
+    parser.add_argument("--set", action="append", default=[], help="likewise")
     given = parser.parse_args()
     options = ["--cores", given.cores] if given.cores else []
+    options += [f"--set={setting}" for setting in given.set]
     heads = "skein", "flows", "seed", "Mbit/s", "k/s", "threads", "thread us", "cores us", "late    ", "p99 us"
     table = Table(*heads, "verdict")
     with tempfile.TemporaryDirectory() as folder:

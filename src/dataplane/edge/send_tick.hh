@@ -1,25 +1,27 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/time.hh"
 
 namespace skein {
 
-// When a share's transmitters send. A send to a steered station must interrupt its core, and perhaps wake it,
-// unless one has just done so. That is most of a send's cost, so a busy share sends only at multiples of
-// kTick. A quiet one sends each packet at its own time.
+// When a share's transmitters send. A send to a steered station must interrupt its core, and wake its reader,
+// unless one has just done so. That is most of what it costs both cores, so a busy share sends only at
+// multiples of a tick, which is longer the busier it is. A quiet one sends each packet at its own time.
 class SendTick {
  public:
-  static constexpr Nanos kTick = std::chrono::microseconds{100};
+  static constexpr Nanos kStep = std::chrono::microseconds{125}, kLongest = 2 * kStep;
   static constexpr Nanos kCountFor = std::chrono::milliseconds{10};
-  static constexpr size_t kBusyCount = 400;  // Four a tick. Fewer would rarely share an interrupt.
+  static constexpr size_t kCountForStep = 400;  // Five a tick. Fewer would rarely share an interrupt.
 
   // One thread at a time. So many more packets are on their way to steered stations.
   void count(size_t packets, RunTime now) {
     counted_ += packets;
     if (now < count_end_) return;
-    is_ticking_.store(counted_ >= kBusyCount, std::memory_order_relaxed);
+    const Nanos length = kStep * static_cast<Nanos::rep>(counted_ / kCountForStep);
+    length_.store(std::min(length, kLongest), std::memory_order_relaxed);
     counted_ = 0;
     count_end_ = now + kCountFor;
   }
@@ -27,20 +29,22 @@ class SendTick {
   // Any thread may call the rest.
 
   // The longest that a packet is kept for it.
-  Nanos length() const noexcept { return is_ticking_.load(std::memory_order_relaxed) ? kTick : Nanos{0}; }
+  Nanos length() const noexcept { return length_.load(std::memory_order_relaxed); }
   // The last time to send that is not after `time`, and the first that is not before it.
-  RunTime last_by(RunTime time) const noexcept {
-    return length() == Nanos{0} ? time : time - (time.time_since_epoch() % kTick + kTick) % kTick;
-  }
+  RunTime last_by(RunTime time) const noexcept { return floor(time, length()); }
   RunTime first_from(RunTime time) const noexcept {
-    const RunTime last = last_by(time);
-    return last == time || time == kNever ? time : last + kTick;
+    const Nanos tick = length();
+    return time == kNever || floor(time, tick) == time ? time : floor(time, tick) + tick;
   }
 
  private:
+  static RunTime floor(RunTime time, Nanos tick) noexcept {
+    return tick == Nanos{0} ? time : time - (time.time_since_epoch() % tick + tick) % tick;
+  }
+
   size_t counted_ = 0;
   RunTime count_end_{};
-  alignas(64) std::atomic<bool> is_ticking_{false};
+  alignas(64) std::atomic<Nanos> length_{};
 };
 
 }  // namespace skein

@@ -15,8 +15,7 @@ constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
                 kLongestRefusal = std::chrono::milliseconds{500};
 // How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
-constexpr Nanos kLookEvery = std::chrono::microseconds{100};
-static_assert(SendTick::kTick <= kLookEvery);
+constexpr Nanos kLookEvery = SendTick::kStep;
 // A search lasts 3 s if nobody answers.
 constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
@@ -29,6 +28,9 @@ constexpr size_t kMostAnswers = 1024;
 void prefetch(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
 }
+
+// These fall on ticks, so that one turn serves both.
+RunTime next_look(RunTime now) { return now + kLookEvery - now.time_since_epoch() % kLookEvery; }
 
 SegmentRun first_run_of(const std::deque<RealHandle>& ready, RunTime overdue_by) {
   SegmentRun run{ready.front()->bytes()};
@@ -87,13 +89,13 @@ RunTime Transmitter::turn(RunTime now) {
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + std::max(kLongestTurn, tick_.length());
-  while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
+  const bool is_time = tick_.first_from(timers_.first().time) <= now;
+  while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
-  return std::min({tick_.first_from(timers_.first().time),
-                   with_untaken_.empty() ? kNever : tick_.last_by(now + kLookEvery),
+  return std::min({tick_.first_from(timers_.first().time), with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
 }
 
@@ -170,7 +172,7 @@ Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now
   const auto refusal = [&] { return refusal_by(destination.interface, bytes); };
   if (now >= next_news_) {
     interfaces_version_ = setup_.sandbox.interfaces_version();
-    next_news_ = tick_.last_by(now + kLookEvery);
+    next_news_ = next_look(now);
   }
   if (!hears_of_drops_ || destination.asked_in != interfaces_version_ || refusal() != Detail::kNone) {
     destination.interface = setup_.sandbox.interface_of(share_.station_at(place));

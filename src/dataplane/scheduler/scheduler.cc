@@ -66,10 +66,13 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   }
 }
 
-// A worker that joins the crew lets its slabs fall due, and the others then take them.
+// One that joins the crew or stands by lets its slabs fall due, and the others then take them.
 void SchedulerThread::take_role() {
-  if (is_in_crew_ == crew_.has(setup_.number)) return;
-  is_in_crew_ = !is_in_crew_;
+  const bool ran_windows = runs_windows();
+  nap_ = crew_.nap();
+  is_in_crew_ = crew_.has(setup_.number);
+  stands_by_ = crew_.stands_by(setup_.number);
+  if (runs_windows() == ran_windows) return;
   for (size_t slab = 0; slab < slabs_.size(); ++slab) look_at_slab(slab);
 }
 
@@ -79,7 +82,7 @@ bool SchedulerThread::must_look_at_tasks(RunTime now) {
   // Empty windows cost far less than the frames that they would send, so tasks wait until no window can run.
   constexpr Nanos kLongestStride = 10ms;
   if (is_in_lull_) return now >= rested_at_ + kLongestStride;
-  if (is_in_crew_) return true;
+  if (!runs_windows()) return true;
   if (tasks_done_at_ < now - kLeftToOwner)
     tasks_done_at_ = setup_.tasks_done.at.load(std::memory_order_relaxed);
   return tasks_done_at_ < now - kLeftToOwner;
@@ -96,7 +99,9 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     const unsigned owner = tasks_[task]->owner();
     is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
     since = tasks_[task]->waiting_since(now);
-    if (is_anothers_task_[task] != 0 && since != kNever) since += kLeftToIdle;
+    if (since == kNever) continue;
+    if (is_anothers_task_[task] != 0) since += kLeftToIdle;
+    if (stands_by_) since += kLeftToOwner + nap_;
   }
 }
 
@@ -109,7 +114,7 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
-  slabs_[slab] = {task.due(), !is_in_crew_ && task.owner() == setup_.number, task.is_held()};
+  slabs_[slab] = {task.due(), runs_windows() && task.owner() == setup_.number, task.is_held()};
 }
 
 // Reading what another thread writes slows them both, so it reads only what could change its choice.
@@ -131,8 +136,8 @@ Sight SchedulerThread::look() {
   // That time goes back when it takes a slab that is behind, and tasks would then always seem to have waited.
   Sight sight{.now = now,
               .last_window = std::min(last_window_, now),
-              .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + setup_.plan.nap : 0ns,
-              .slabs = std::span{slabs_}.first(is_in_crew_ ? 0 : slabs_.size())};
+              .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + nap_ : 0ns,
+              .slabs = std::span{slabs_}.first(runs_windows() ? slabs_.size() : 0)};
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {
@@ -156,7 +161,7 @@ bool SchedulerThread::work(const Sight& sight) {
     // A piece of drawing would keep a real packet waiting. But a worker's core was not one to spare.
     return setup_.number < setup_.plan.workers && groundwork_.work_ahead();
   }
-  if (!choice) return groundwork_.work_ahead();
+  if (!choice) return !stands_by_ && groundwork_.work_ahead();
   if (choice->kind == Choice::Kind::kTask) {
     served_task_ = tasks_[choice->index]->try_turn(sight.now, setup_.number);
     is_anothers_task_[choice->index] = 0;
@@ -188,13 +193,13 @@ void SchedulerThread::rest(const Sight& sight) {
     return wait_for_others();
   }
   if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
-  const Nanos nap = setup_.plan.nap;
-  if (nap == 0ns && sight.tasks.empty()) return leave_core_to_sibling();
+  if (stands_by_) return sleep_for(kLateAfter / 2);
+  if (nap_ == 0ns && sight.tasks.empty()) return leave_core_to_sibling();
   // A WaitMeter would take a much longer sleep for a stall of this host.
-  if (nap > 0ns && is_at_standstill(sight)) return sleep_for(kLateAfter / 2);
-  if (nap == 0ns || own_due_ <= now) return wait_for_others();
+  if (nap_ > 0ns && is_at_standstill(sight)) return sleep_for(kLateAfter / 2);
+  if (nap_ == 0ns || own_due_ <= now) return wait_for_others();
 
-  RunTime wake = now + nap - (now.time_since_epoch() % nap + nap) % nap;
+  RunTime wake = now + nap_ - (now.time_since_epoch() % nap_ + nap_) % nap_;
   for (const Task* const task : tasks_) {
     if (task->owner() == setup_.number) wake = std::min(wake, std::max(task->due(), now) - kWakeAhead);
   }
@@ -211,7 +216,7 @@ bool SchedulerThread::is_at_standstill(const Sight& sight) {
 void SchedulerThread::wait_for_others() {
   constexpr unsigned kYields = 100;
   constexpr Nanos kBlocked = 20us;
-  if (setup_.plan.nap == 0ns) return hwy::Pause();
+  if (nap_ == 0ns) return hwy::Pause();
   if (++fruitless_tries_ < kYields) return std::this_thread::yield();
   sleep_for(kBlocked);
 }

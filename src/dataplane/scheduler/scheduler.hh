@@ -56,6 +56,7 @@ class SchedulerThread {
  private:
   Sight look();
   void take_role();
+  bool runs_windows() const { return !is_in_crew_ && !stands_by_; }
   bool must_look_at_tasks(RunTime now);
   void look_at_tasks(RunTime now);
   void note_tasks_done(RunTime now);
@@ -76,7 +77,8 @@ class SchedulerThread {
   std::vector<RunTime> tasks_waiting_since_;
   std::vector<uint8_t> is_anothers_task_;  // Another of the crew ran it last.
   RunTime next_full_look_ = RunTime::min();
-  bool is_in_crew_ = false;
+  Nanos nap_ = crew_.nap();
+  bool is_in_crew_ = false, stands_by_ = false;
   bool served_task_ = false;  // In this round of its loop.
   RunTime own_due_{}, low_watermark_{}, last_window_{};
   RunTime tasks_done_at_ = RunTime::min();  // As last read or written.

@@ -1,5 +1,6 @@
 #include "dataplane/scheduler/task_crew.hh"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -11,6 +12,8 @@ constexpr Nanos kTellEvery = std::chrono::microseconds{500};
 constexpr double kWorthAThread = 0.5;
 // Real packets come in bursts, and wait longer the busier their threads are.
 constexpr double kMostBusy = 0.75;
+// A core that would otherwise be idle is taken sooner.
+constexpr double kMostBusyWithSpares = 0.4;
 constexpr unsigned kWorkersToLendOne = 4;
 constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
 
@@ -28,6 +31,14 @@ unsigned workers_to_lend(const ThreadPlan& plan, double in_tasks, double in_othe
          in_tasks > (plan.io_threads + lent) * std::max(kMostBusy, in_others / (plan.workers - lent - 1)))
     ++lent;
   return lent;
+}
+
+// Threads that nap have no crew, so they all share all the work.
+unsigned threads_wanted(const ThreadPlan& plan, bool polls, double in_tasks, double in_others) {
+  const double wanted =
+      std::ceil((polls ? in_tasks : in_tasks + in_others) / kMostBusyWithSpares) - (polls ? 0 : plan.workers);
+  return static_cast<unsigned>(std::clamp<double>(wanted, 0, plan.io_threads)) +
+         (polls ? workers_to_lend(plan, in_tasks, in_others) : 0);
 }
 
 }  // namespace
@@ -61,11 +72,13 @@ void TaskCrew::tell(RunTime now) noexcept {
 }
 
 void TaskCrew::review(double in_tasks, double in_others, RunTime now) const noexcept {
-  const unsigned needed = workers_to_lend(plan_, in_tasks, in_others);
-  const unsigned lent = done_.lent_workers;
-  if (needed < lent && now < done_.needed_at.load() + kKeptFor) return;
+  if (in_tasks >= kWorthAThread) done_.busy_at = now;
+  const bool is_busy = in_tasks >= kWorthAThread || (done_.is_busy && now < done_.busy_at.load() + kKeptFor);
+  if (is_busy != done_.is_busy) done_.is_busy = is_busy;
+  const unsigned needed = threads_wanted(plan_, nap() == Nanos{0}, in_tasks, in_others), had = wanted();
+  if (needed < had && now < done_.needed_at.load() + kKeptFor) return;
   done_.needed_at = now;
-  if (needed != lent) done_.lent_workers = needed < lent ? lent - 1 : needed;
+  if (needed != had) done_.wanted = needed < had ? had - 1 : needed;
 }
 
 }  // namespace skein

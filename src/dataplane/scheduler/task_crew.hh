@@ -10,16 +10,18 @@ namespace skein {
 // How a host's threads are getting on with its tasks. They share one.
 struct TasksDone {
   alignas(64) std::atomic<RunTime> at{RunTime::min()};  // When one of the crew last found no work.
-  alignas(64) std::atomic<unsigned> lent_workers{0};
+  alignas(64) std::atomic<unsigned> wanted{0};  // Threads for tasks. Past the io_threads, workers are lent.
+  std::atomic<bool> is_busy{false};             // They have lately been worth a thread.
   alignas(64) std::atomic<Nanos::rep> task_work{0}, other_work{0};  // Since `reviewed_at`.
   std::atomic<double> in_others{0};  // The threads that other work has kept busy of late.
   std::atomic<RunTime> reviewed_at{RunTime{}};
+  std::atomic<RunTime> busy_at{RunTime{}};
   std::atomic<RunTime> needed_at{RunTime{}};  // When the crew was last not too large.
 };
 
-// Which of a host's polling threads serve its tasks, and leave windows to the others: the plan's io_threads,
-// and as many of its last workers as the tasks' measured work needs. Nothing can foresee what applications
-// will send. Each thread has its own, and none waits for another.
+// Nothing can foresee what applications will send, so tasks get as many threads as their measured work needs:
+// first the plan's io_threads, and then its last workers. If they poll, they are the crew, and leave windows
+// to the others. Each thread has its own, and none waits for another.
 class TaskCrew {
  public:
   static constexpr Nanos kReviewEvery = std::chrono::milliseconds{5};
@@ -28,10 +30,19 @@ class TaskCrew {
 
   TaskCrew(const ThreadPlan& plan, TasksDone& done) : plan_(plan), done_(done) {}
 
+  // How long a thread with nothing to do sleeps at most. With 0 it polls.
+  Nanos nap() const noexcept {
+    return plan_.polls_if_busy && done_.is_busy.load(std::memory_order_relaxed) ? Nanos{0} : plan_.nap;
+  }
   // One that naps is no quicker for being idle, so such threads have no crew.
   bool has(unsigned thread) const noexcept {
-    return plan_.nap == Nanos{0} && thread < plan_.threads() &&
-           thread + done_.lent_workers.load(std::memory_order_relaxed) >= plan_.workers;
+    return nap() == Nanos{0} && thread < plan_.threads() && !stands_by(thread) &&
+           (thread >= plan_.workers || thread + wanted() >= plan_.threads());
+  }
+  // One of the io_threads that is not needed now. It sleeps, and takes only tasks that others have left
+  // waiting.
+  bool stands_by(unsigned thread) const noexcept {
+    return thread > plan_.workers && thread >= plan_.workers + wanted();
   }
   // This thread has spent so much more in tasks' turns.
   void add_work(Nanos work, RunTime now) noexcept;
@@ -39,6 +50,7 @@ class TaskCrew {
   void add_other_work(Nanos work, RunTime now) noexcept;
 
  private:
+  unsigned wanted() const noexcept { return done_.wanted.load(std::memory_order_relaxed); }
   void tell(RunTime now) noexcept;
   void review(double in_tasks, double in_others, RunTime now) const noexcept;
 

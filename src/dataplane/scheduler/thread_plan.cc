@@ -21,7 +21,10 @@ constexpr double kPacketsWorthSpinning = 2e5;
 // Applications' packets cost less on one thread than spread over all: see journal/real-time-gap.md. With
 // fewer threads than this, too much would be lost where they send few.
 constexpr unsigned kThreadsWorthATaskCore = 12;
-constexpr unsigned kCoresWorthDividing = 12;
+constexpr unsigned kCoresWorthDividing = 4;
+// Steering adds 0.1 ms to a round trip, and cannot begin during a run. So it is for hosts whose edge could
+// need more threads than they have, or than this. See journal/downloads-on-four-cores.md.
+constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 3;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
@@ -35,22 +38,19 @@ unsigned builders_needed(const Network& network) {
   return 1 + static_cast<unsigned>(2 * slot_cpu_seconds(network) * slots_per_s);
 }
 
-// If applications filled every terminal's link. One flow's sends cannot be shared out, so a fast link needs
-// threads that have little else to do. See journal/a-million-real-packets.md.
-unsigned edge_threads_wanted(const Scenario& scenario, unsigned hosts) {
-  constexpr double kBpsForOne = 1e9, kBpsPerThread = 750e6, kFastBps = 500e6, kLeastIfSeveral = 4;
+// The most that could be needed: if applications filled every terminal's link, and each send ran its
+// endpoint's network stack. One flow's sends cannot be shared out, so the fastest link counts twice.
+unsigned most_edge_threads(const Scenario& scenario, unsigned hosts) {
+  constexpr double kBpsPerThread = 250e6;
   const TerminalRates rates = terminal_rates(scenario);
-  const double bps = rates.total_bps / hosts;
-  // A few slow links are rarely full at once, and are served sooner without steering.
-  if (bps <= kBpsForOne && rates.fastest_bps <= kFastBps) return 1;
-  return static_cast<unsigned>(
-      std::clamp<double>(std::ceil(bps / kBpsPerThread), kLeastIfSeveral, kMaxWorkers));
+  const double bps = std::max(rates.total_bps / hosts, 2 * rates.fastest_bps);
+  return static_cast<unsigned>(std::clamp<double>(std::ceil(bps / kBpsPerThread), 1, 3 * kMaxWorkers));
 }
 
 // Each share costs time however little it carries, so past four they go by the threads that are set aside.
-unsigned edge_shares_for(unsigned wanted, unsigned set_aside, unsigned endpoints, unsigned cores) {
+unsigned edge_shares_for(unsigned set_aside, unsigned endpoints, unsigned cores) {
   if (cores < 6) return 1;
-  return std::clamp(std::min(wanted, endpoints), 1U, cores < 8 ? 2U : std::clamp(set_aside * 2 / 3, 4U, 8U));
+  return std::clamp(endpoints, 1U, cores < 8 ? 2U : std::clamp(set_aside * 2 / 3, 4U, 8U));
 }
 
 unsigned cores_of(const ThreadRequest& request) {
@@ -156,11 +156,13 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const double wanted =
       std::min(workers_at(kPacketsPerWorker / (request.has_network ? 4 : 1)),
                is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
-  const unsigned edge_threads = has_edge ? edge_threads_wanted(network.scenario(), placement.hosts) : 1;
-  // Applications that could keep half of a large machine busy at the edge leave no room for a second run.
-  const bool may_fill = is_free && cores >= kCoresWorthDividing && edge_threads > cores / 2;
+  const unsigned edge_threads = has_edge ? most_edge_threads(network.scenario(), placement.hosts) : 1;
+  const unsigned steered_threads = (edge_threads + kGainOfSteering - 1) / kGainOfSteering;
+  // Applications that could keep a whole machine busy at the edge leave no room for a second run.
+  const bool may_fill = is_free && cores >= kCoresWorthDividing && edge_threads > cores;
   // A real packet's hops cost about a third of what its way in and out does.
-  const double for_real_hops = pinned || may_fill ? std::round(std::min(edge_threads, cores / 2) / 3.0) : 0;
+  const double for_real_hops =
+      pinned || may_fill ? std::round(std::min(steered_threads, cores / 2) / 3.0) : 0;
   const double for_replay = std::min(
       static_cast<double>(request.replayed_packets) * share / kReplayedPerWorker, kMostReplayWorkers);
   plan.workers = request.workers > 0 ? request.workers
@@ -171,13 +173,16 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // exact.
   const unsigned spare = most_threads - std::min(plan.workers, most_threads);
   // Cores that it was given would otherwise be idle. Of a whole machine, applications need half.
-  const unsigned room = pinned ? spare : may_fill ? cores / 2 - std::min(plan.workers, cores / 2) : 0;
-  const unsigned set_aside = std::min(edge_threads, room);
-  plan.edge_shares = edge_shares_for(edge_threads, set_aside, network.endpoints() / placement.hosts, cores);
+  const unsigned room = pinned ? spare : is_free ? cores / 2 - std::min(plan.workers, cores / 2) : 0;
+  // Those that are not needed stand by: see TaskCrew.
+  const bool is_heavy = edge_threads > kMostUnsteered;
+  const unsigned set_aside =
+      std::min(is_heavy ? std::max(steered_threads, kMostUnsteered) : edge_threads - 1, room);
+  plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / placement.hosts, cores) : 1;
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
-  plan.support_cores = plan.builders + plan.io_threads;
+  plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
   // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
   if (request.has_network) plan.slabs_each = 1;
@@ -191,9 +196,10 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
   keep_builders_cores(plan, network);
-  plan.steers = edge_threads > 1 && plan.may_move_to.empty();
+  plan.steers = edge_threads > std::clamp(plan.threads(), 2U, kMostUnsteered);
   // Those that nap must not go ahead of whatever carries their frames.
-  plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};
+  plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill);
+  plan.polls_if_busy = !plan.own_cores.empty() && is_free;
   return plan;
 }
 

@@ -32,6 +32,7 @@ struct ThreadPlan {
   bool keeps_time = false;  // The run is in real time.
   bool hurries = false;     // Its threads go ahead of other programs', where the user may ask for that.
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
+  bool polls_if_busy = false;  // They stop napping while real packets keep them busy.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
   Nanos stagger{};        // How much later each host builds an epoch than the one before it.

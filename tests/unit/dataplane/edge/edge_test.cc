@@ -387,7 +387,7 @@ TEST_F(EdgeTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
   if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
   edge_cores_ = {allowed_cores().front()};
   app_cores_ = {allowed_cores().back()};
-  constexpr size_t kSent = SendTick::kBusyCount;
+  constexpr size_t kSent = SendTick::kCountForStep;
   start(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1, 4 * kSent);
   wait_for_script();
   clock_.time = RunTime{1ms};
@@ -407,14 +407,14 @@ TEST_F(EdgeTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
       if (task->waiting_since(now) <= now) task->try_turn(now);
     }
   };
-  for (RunTime now{20ms}; now <= kFirstDue + kSent * 1us; now += 1us) serve_at(now);
+  for (RunTime now{20ms}; now <= kFirstDue + kSent * 1us + SendTick::kStep; now += 1us) serve_at(now);
   edge_->finish();
   size_t delivered = 0;
   for (const Ending& one : records_.endings) {
     if (one.fate != Fate::kDelivered) continue;
     ++delivered;
     EXPECT_GE(one.released, one.due);
-    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kTick, 0ns);
+    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
   }
   EXPECT_EQ(delivered, kSent);
 }

@@ -90,6 +90,7 @@ TEST(SchedulerThread, AThreadForTasksSaysThatItKeepsUpOnlyIfItDoes) {
 
 TEST(SchedulerThread, OneOfTheCrewLeavesAnothersTaskToItForAWhile) {
   OneThread own{1, 2}, anothers{1, 2}, a_workers{1, 2};
+  for (OneThread* const thread : {&own, &anothers, &a_workers}) thread->tasks_done.wanted = 2;
   own.give_task_to(2);
   anothers.give_task_to(1);
   a_workers.give_task_to(0);
@@ -100,9 +101,17 @@ TEST(SchedulerThread, OneOfTheCrewLeavesAnothersTaskToItForAWhile) {
   EXPECT_LT(taken, RunTime{kLeftToOwner});
 }
 
+TEST(SchedulerThread, OneThatStandsByTakesOnlyATaskThatWasLeftWaiting) {
+  OneThread spare{1, 2};
+  spare.give_task_to(1);
+  spare.give_slab_to(2);
+  EXPECT_EQ(spare.run(2), RunTime{kLeftToOwner});
+  EXPECT_EQ(spare.slab_due(), RunTime{kWindow});
+}
+
 TEST(SchedulerThread, AWorkerRunsNoWindowsWhileItIsInTheCrew) {
   OneThread lent{4, 0}, kept{4, 0};
-  lent.tasks_done.lent_workers = 1;
+  lent.tasks_done.wanted = 1;
   for (OneThread* const thread : {&lent, &kept}) {
     thread->give_slab_to(3);
     thread->give_task_no_work();
@@ -126,6 +135,12 @@ class CrewUnderLoad {
     for (unsigned thread = 0; thread < plan_.threads(); ++thread) size += crew_.has(thread) ? 1 : 0;
     return size;
   }
+  unsigned awake() const {
+    unsigned count = 0;
+    for (unsigned thread = 0; thread < plan_.threads(); ++thread) count += crew_.stands_by(thread) ? 0 : 1;
+    return count;
+  }
+  Nanos nap() const { return crew_.nap(); }
 
  private:
   const ThreadPlan plan_;
@@ -141,6 +156,32 @@ TEST(TaskCrew, GrowsAtOnceWithItsWorkAndShrinksSlowly) {
   EXPECT_EQ(crew.after(TaskCrew::kKeptFor - TaskCrew::kReviewEvery, 0), 4);
   EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 0), 3);
   EXPECT_EQ(crew.after(10s, 0), 1);
+}
+
+TEST(TaskCrew, SpareThreadsSleepUntilTheirWorkComes) {
+  CrewUnderLoad polling{{.workers = 1, .io_threads = 6, .nap = 0ns}};
+  EXPECT_EQ(polling.after(1s, 0.1), 1);
+  EXPECT_EQ(polling.awake(), 2);
+  EXPECT_EQ(polling.after(TaskCrew::kReviewEvery, 1), 3);
+  EXPECT_EQ(polling.after(TaskCrew::kReviewEvery, 3), 6);
+  EXPECT_EQ(polling.after(10s, 0.1), 1);
+
+  CrewUnderLoad napping{{.workers = 1, .io_threads = 6}};
+  napping.after(1s, 0.1, 0.1);
+  EXPECT_EQ(napping.awake(), 2);
+  napping.after(1s, 1, 0.5);
+  EXPECT_EQ(napping.awake(), 4);
+}
+
+TEST(TaskCrew, ThreadsThatMayPollDoSoOnlyWhileTasksKeepThemBusy) {
+  CrewUnderLoad crew{{.workers = 1, .io_threads = 1, .polls_if_busy = true}};
+  EXPECT_EQ(crew.after(1s, 0.4), 0);
+  EXPECT_GT(crew.nap(), 0ns);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 0.6), 1);
+  EXPECT_EQ(crew.after(TaskCrew::kKeptFor - TaskCrew::kReviewEvery, 0), 1);
+  EXPECT_EQ(crew.nap(), 0ns);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 0), 0);
+  EXPECT_GT(crew.nap(), 0ns);
 }
 
 TEST(TaskCrew, LeavesWindowsTheirThreads) {
@@ -234,7 +275,9 @@ TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
                                          {.cores = parse_cores("1-" + std::to_string(cores))});
     return std::tuple{plan.edge_shares, plan.io_threads, plan.steers};
   };
-  EXPECT_EQ(plan_for(4, 16), std::tuple(1U, 1U, false));
+  EXPECT_EQ(plan_for(2, 16), std::tuple(1U, 1U, false));
+  EXPECT_EQ(plan_for(4, 16), std::tuple(1U, 3U, false));
+  EXPECT_EQ(plan_for(4, 3), std::tuple(1U, 1U, true));
   EXPECT_EQ(plan_for(6, 16), std::tuple(4U, 4U, true));
   EXPECT_EQ(plan_for(15, 16), std::tuple(4U, 4U, true));
   EXPECT_EQ(plan_for(100, 16), std::tuple(8U, 12U, true));
@@ -247,8 +290,10 @@ TEST(ThreadPlan, EndpointsThatCouldFillAMachineGetHalfOfItUnasked) {
     return plan_threads(network, Demand{network}, {.hosts = 1}, {.free_cores = cores}).threads();
   };
   EXPECT_EQ(threads_for(100, 32), 16);
-  EXPECT_EQ(threads_for(30, 32), 5);
-  EXPECT_EQ(threads_for(4, 32), 2);
+  EXPECT_EQ(threads_for(30, 32), 9);
+  EXPECT_EQ(threads_for(4, 32), 4);
+  EXPECT_EQ(threads_for(2, 32), 2);
+  EXPECT_EQ(threads_for(8, 4), 2);
 }
 
 }  // namespace
