@@ -120,7 +120,18 @@ def main() -> None:
     given = parser.parse_args()
     options = ["--cores", given.cores] if given.cores else []
     options += [f"--set={setting}" for setting in given.set]
-    heads = "skein", "flows", "seed", "Mbit/s", "k/s", "threads", "thread us", "cores us", "late    ", "p99 us"
+    heads = (
+        "skein",
+        "flows",
+        "seed",
+        "Mbit/s",
+        "k/s",
+        "threads",
+        "thread us",
+        "cores us",
+        "late    ",
+        "p99 us",
+    )
     table = Table(*heads, "verdict")
     with tempfile.TemporaryDirectory() as folder:
         for flows in given.flows:
@@ -129,7 +140,9 @@ def main() -> None:
                 file = scenario.write({"seed": seed, **settings}, Path(folder) / "downloads.toml")
                 for number, program in enumerate(given.programs):
                     got = run(program, file, given.seconds, options)
-                    rates = (f"{each / given.seconds:.0f}" for each in (8e-6 * got.bytes_down, got.packets / 1e3))
+                    rates = (
+                        f"{each / given.seconds:.0f}" for each in (8e-6 * got.bytes_down, got.packets / 1e3)
+                    )
                     costs = (f"{1e6 * each / got.packets:.1f}" for each in (got.thread_s, got.cores_s))
                     lateness = percent(got.late, got.packets), got.error_p99_ns // 1000
                     table.add(number, flows, seed, *rates, got.threads, *costs, *lateness, got.verdict)

@@ -24,7 +24,7 @@ constexpr unsigned kThreadsWorthATaskCore = 12;
 constexpr unsigned kCoresWorthDividing = 4;
 // Steering adds 0.1 ms to a round trip, and cannot begin during a run. So it is for hosts whose edge could
 // need more threads than they have, or than this. See journal/downloads-on-four-cores.md.
-constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 3;
+constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
@@ -41,10 +41,11 @@ unsigned builders_needed(const Network& network) {
 // The most that could be needed: if applications filled every terminal's link, and each send ran its
 // endpoint's network stack. One flow's sends cannot be shared out, so the fastest link counts twice.
 unsigned most_edge_threads(const Scenario& scenario, unsigned hosts) {
-  constexpr double kBpsPerThread = 250e6;
+  constexpr double kBpsPerThread = 200e6;
   const TerminalRates rates = terminal_rates(scenario);
   const double bps = std::max(rates.total_bps / hosts, 2 * rates.fastest_bps);
-  return static_cast<unsigned>(std::clamp<double>(std::ceil(bps / kBpsPerThread), 1, 3 * kMaxWorkers));
+  return static_cast<unsigned>(
+      std::clamp<double>(std::ceil(bps / kBpsPerThread), 1, kGainOfSteering * kMaxWorkers));
 }
 
 // Each share costs time however little it carries, so past four they go by the threads that are set aside.
@@ -158,8 +159,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
                is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
   const unsigned edge_threads = has_edge ? most_edge_threads(network.scenario(), placement.hosts) : 1;
   const unsigned steered_threads = (edge_threads + kGainOfSteering - 1) / kGainOfSteering;
-  // Applications that could keep a whole machine busy at the edge leave no room for a second run.
-  const bool may_fill = is_free && cores >= kCoresWorthDividing && edge_threads > cores;
+  // Applications that could overload a whole machine at the edge leave no room for a second run.
+  const bool may_fill = is_free && cores >= kCoresWorthDividing && 2 * edge_threads >= 3 * cores;
   // A real packet's hops cost about a third of what its way in and out does.
   const double for_real_hops =
       pinned || may_fill ? std::round(std::min(steered_threads, cores / 2) / 3.0) : 0;

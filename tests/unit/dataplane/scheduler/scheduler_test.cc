@@ -233,11 +233,11 @@ TEST(ThreadPlan, KeepsApplicationsOffTheCoresThatBuildALargeSky) {
   EXPECT_EQ(kept_with(20, 4), 0);
 }
 
-Network with_endpoints(unsigned endpoints) {
+Network with_endpoints(unsigned endpoints, const std::vector<std::string>& settings = {}) {
   std::string toml = R"(shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }])";
   for (unsigned made = 0; made < endpoints; ++made)
     toml += "\n[[endpoints]]\nlat = 40\nlon = 0\nname = 'home" + std::to_string(made) + "'";
-  return Network{scenario_from_toml(toml, {})};
+  return Network{scenario_from_toml(toml, {settings})};
 }
 
 TEST(ThreadPlan, LeavesTheNetworkTwiceWhatItTookUpToAQuarterOfTheCores) {
@@ -282,6 +282,19 @@ TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
   EXPECT_EQ(plan_for(15, 16), std::tuple(4U, 4U, true));
   EXPECT_EQ(plan_for(100, 16), std::tuple(8U, 12U, true));
   EXPECT_EQ(plan_for(100, 2), std::tuple(1U, 0U, true));
+}
+
+// A thread that is not steered carries 30,000 packets a second, which 250 Mbit/s of downloads make.
+TEST(ThreadPlan, SlowLinksAreSteeredOrHaveThreadsEnough) {
+  for (const unsigned endpoints : {27, 40, 53, 54, 64}) {
+    const Network network =
+        with_endpoints(endpoints, {"terminal.up_rate=15 Mbit/s", "terminal.down_rate=15 Mbit/s"});
+    for (const unsigned cores : {3, 4, 16}) {
+      const ThreadPlan plan = plan_threads(network, Demand{network}, {.hosts = 1},
+                                           {.cores = parse_cores("1-" + std::to_string(cores))});
+      EXPECT_TRUE(plan.steers || endpoints * 15 <= plan.threads() * 200) << endpoints << " on " << cores;
+    }
+  }
 }
 
 TEST(ThreadPlan, EndpointsThatCouldFillAMachineGetHalfOfItUnasked) {
