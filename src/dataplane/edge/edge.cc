@@ -129,7 +129,7 @@ struct Edge::Parts {
         EndpointLinks::Setup{setup.network, setup.placement, setup.timeline, setup.pool, accounts,
                              setup.recorder, setup.open_engine_port(), edge, stations.endpoints_of(share)},
         Transmitter::Setup{setup.host, stations, *sandbox, setup.clock, setup.fence, setup.pool, accounts,
-                           pcap, setup.app_cores},
+                           pcap},
         *sandbox, share);
   }
 

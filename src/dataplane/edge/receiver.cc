@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kLongestReading = std::chrono::microseconds{100};
 constexpr uint32_t kFramesPerLookAtClock = 16;
 // Booking is a link's delay ahead of its time, and costs less in batches.
-const Nanos kTurnEvery = std::chrono::microseconds{trial("XTURN", 50)};
+constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
 // Packets hold buffers until a stalled host has caught up. So past both of these, frames may be left to wait.
 constexpr Nanos kLongestLead = std::chrono::milliseconds{100};

@@ -4,7 +4,6 @@
 #include <atomic>
 
 #include "base/time.hh"
-#include "dataplane/scheduler/trial.hh"
 
 namespace skein {
 
@@ -19,11 +18,10 @@ class SendTick {
 
   // One thread at a time. So many more packets are on their way to steered stations.
   void count(size_t packets, RunTime now) {
-    static const long most = trial("XSTEPS", 2);
     counted_ += packets;
     if (now < count_end_) return;
     const Nanos length = kStep * static_cast<Nanos::rep>(counted_ / kCountForStep);
-    length_.store(std::min(length, kStep * most), std::memory_order_relaxed);
+    length_.store(std::min(length, kLongest), std::memory_order_relaxed);
     counted_ = 0;
     count_end_ = now + kCountFor;
   }

@@ -1,6 +1,5 @@
 #include "dataplane/edge/transmitter.hh"
 
-#include <cstdio>
 #include <mutex>
 
 #include "apps/sandbox/lan.hh"
@@ -16,10 +15,7 @@ constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
                 kLongestRefusal = std::chrono::milliseconds{500};
 // How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
-const Nanos kLookEvery = std::chrono::microseconds{trial("XLOOK", 125)};
-const Nanos kKickAfter = std::chrono::microseconds{trial("XKICK", 0)};
-const long kInARow = trial("XROW", 1);
-std::atomic<long> written_late, taken_late, kicks;
+constexpr Nanos kLookEvery = SendTick::kStep;
 // A search lasts 3 s if nobody answers.
 constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
@@ -58,20 +54,6 @@ Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbo
     destinations_.emplace_back(sandbox, share.station_at(place));
     if (!sandbox.is_steered()) destinations_.back().sender.stamp_sends();
   }
-  if (kKickAfter > Nanos{0} && !setup.app_cores.empty()) {
-    const unsigned core = setup.app_cores[share.remainder % share.divisor % setup.app_cores.size()];
-    kicker_ = std::jthread([this, core](const std::stop_token& stop) {
-      name_and_pin_thread("skein-kick", {core});
-      hurry_thread();
-      shorten_time_slice();
-      const std::stop_callback wake{stop, [this] { kick_ = 1, kick_.notify_one(); }};
-      while (!stop.stop_requested()) {
-        kick_.wait(0);
-        std::this_thread::sleep_for(std::chrono::microseconds{1});
-        kick_ = 0;
-      }
-    });
-  }
 }
 
 void Transmitter::post(RealHandle packet) noexcept {
@@ -89,10 +71,6 @@ bool Transmitter::post_answer(NodeId asker, std::string frame) {
 
 void Transmitter::finish() {
   retire();
-  if (FILE* const file = std::fopen(std::getenv("XLOG") ? std::getenv("XLOG") : "/dev/null", "w")) {
-    std::fprintf(file, "w%ld t%ld k%ld\n", written_late.load(), taken_late.load(), kicks.load());
-    std::fclose(file);
-  }
   posted_.close([this](RealHandle packet) { keep(std::move(packet)); });
   for (const size_t place : std::exchange(with_untaken_, {}))
     record_releases(destinations_[place], destinations_[place].untaken.size());
@@ -111,13 +89,9 @@ RunTime Transmitter::turn(RunTime now) {
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + std::max(kLongestTurn, tick_.length());
-  size_t place = 0;
   const bool is_time = tick_.first_from(timers_.first().time) <= now;
-  while (is_time && timers_.first().time <= now && now < end && release_to(place = timers_.first().place, now)) {
-    for (long more = 1; more < kInARow && destinations_[place].refusing_since == kNever && destinations_[place].queue.next_release() <= now && release_to(place, now); ++more) {
-    }
+  while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
-  }
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
@@ -168,7 +142,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
-  if (++destination.in_a_row >= kInARow || tick_.length() == Nanos{0}) destination.served = now, destination.in_a_row = 0;
+  destination.served = now;
   if (refusal != Detail::kNone) {
     setup_.accounts.drop(*ready.front(), Fate::kNoLink, refusal);
     ready.pop_front();
@@ -236,7 +210,7 @@ void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>
   destination.asked_in.reset();
   destination.refusing_since = std::min(destination.refusing_since, now);
   if (now - destination.refusing_since < kLongestRefusal) {
-    destination.served = now + kRetryAfter;
+    destination.served += kRetryAfter;
     return;
   }
   setup_.accounts.drop(*ready.front(), Fate::kQueueFull, Detail::kEmulator);
@@ -266,8 +240,6 @@ size_t Transmitter::count_taken(size_t place) {
   if (still_waiting > 0 && now - untaken[untaken.size() - still_waiting].written >= kLookEvery)
     still_waiting = count_in_backlog(place, still_waiting);
   const size_t taken = untaken.size() - still_waiting;
-  if (kKickAfter > Nanos{0} && still_waiting > 0 && now - untaken[taken].written >= kKickAfter && kick_.exchange(1) == 0)
-    ++kicks, kick_.notify_one();
   for (size_t at = taken; at < untaken.size(); ++at) untaken[at].released = now;
   return taken;
 }
@@ -289,7 +261,6 @@ void Transmitter::record_releases(Destination& destination, size_t sends) {
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
       const RunTime released = std::min(send.released, std::max(packet.time, setup_.clock.skips_from()));
-      if (released - packet.time > kLateAfter) ++(send.written - packet.time > kLateAfter * 3 / 4 ? written_late : taken_late);
       send.search ? send.search->add(packet, released, joined)
                   : setup_.accounts.deliver(packet, released, joined);
       if (setup_.pcap == nullptr) continue;

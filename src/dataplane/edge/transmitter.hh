@@ -33,7 +33,6 @@ class Transmitter final : public Task {
     RealPool& pool;
     Accounts& accounts;
     Recorder* pcap = nullptr;  // Null unless packets are captured.
-    Cores app_cores;
   };
 
   // Each station has a sending socket of its own, which this takes from `sandbox`. Packets count against it
@@ -65,7 +64,6 @@ class Transmitter final : public Task {
     DeviceGate devices;
     ReleaseQueue queue;
     RunTime served{};  // Its next send is no sooner.
-    long in_a_row = 0;
     RunTime refusing_since = kNever;
     InterfaceState interface;
     std::optional<uint64_t> asked_in;  // The interfaces' version when `interface` was read, if it may hold.
@@ -111,8 +109,6 @@ class Transmitter final : public Task {
   std::vector<size_t> with_untaken_;                        // Places in `destinations_`.
   std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
   RunTime next_search_look_ = RunTime::min();
-  std::atomic<int> kick_{0};
-  std::jthread kicker_;
 };
 
 }  // namespace skein

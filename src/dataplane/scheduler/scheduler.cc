@@ -6,7 +6,6 @@
 #include <thread>
 #include <utility>
 
-#include "dataplane/scheduler/trial.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -102,8 +101,6 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
     if (is_anothers_task_[task] != 0) since += kLeftToIdle;
-    static const Nanos left = 1us * trial("XOWN", 0);
-    if (owner != setup_.number) since += left;
     if (stands_by_) since += kLeftToOwner + nap_;
   }
 }
@@ -188,8 +185,7 @@ bool SchedulerThread::run_window(size_t slab, RunTime horizon) {
 // A nap leaves the core to the kernel's network stack and to applications. A thread wakes early for the tasks
 // that it ran last, and polls through their last moments.
 void SchedulerThread::rest(const Sight& sight) {
-  constexpr Nanos kBeforeTheStart = 10ms;
-  static const Nanos kWakeAhead = 1us * trial("XWAKE", 20);
+  constexpr Nanos kWakeAhead = 20us, kBeforeTheStart = 10ms;
   const RunTime now = sight.now;
   if (setup_.clock == nullptr) {
     for (Task* const task : tasks_) task->try_turn(now, setup_.number);

@@ -9,7 +9,6 @@
 #include "base/cgroup.hh"
 #include "base/errors.hh"
 #include "dataplane/scheduler/terminal_rates.hh"
-#include "dataplane/scheduler/trial.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
@@ -194,7 +193,6 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
 
-  plan.nap = Nanos{1000 * trial("XNAP", plan.nap.count() / 1000)};
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
