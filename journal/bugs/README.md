@@ -7,7 +7,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
-- [Slow links share one thread](slow-links-share-one-thread.md)
 
 ## Limits of the design
 
@@ -537,3 +536,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An attached container's packets went round the sky](attached-container-goes-round-the-sky.md)
 - [`attach` corrupted the counter of Accurate ECN](attach-corrupts-accurate-ecn.md)
 - [A repeated log's round had the wrong length](repeated-log-has-the-wrong-length.md)
+- [Slow links share one thread](slow-links-share-one-thread.md)
