@@ -40,7 +40,7 @@ A model compared samples with the whole load in made-up scenarios, a few minutes
 | Bursts of 5 ms into 2 Mbit/s lost 50% for 69%. My rule took flows to be steady | The rule's second term |
 | The mean synthetic delay was 156 ms for 16.5, on slow uplinks. Beside a cell it was 52 for 21, and the synthetic loss 44% for 14%, since lumps and whole packets count alike | That delay is null in both cases, and a warning says what the counts are. To weigh them, every total would need a twin |
 | Five links at 90%, with lumps of 0.1 ms, gave a wait of 1.9 ms for 0.3 | `check` had foreseen it. It and `run` now warn from 0.5 ms. It is not refused, since only a survey of the first slots can tell |
-| At a queue that stays full, a paced real flow lost 10.6% for 6.9%, and bulk users 2.3% for 0.85% | Stated as a limit. Room comes free in lumps, so tail drop shares its loss out otherwise |
+| At a queue that stays full, a paced real flow lost 10.6% for 6.9%, and bulk users 2.3% for 0.85%. Real bursts of 20 packets lost 5.9% for 26.8% | Stated as a limit. Room comes free in lumps, so tail drop shares its loss out otherwise |
 
 ## Accuracy
 
@@ -50,5 +50,7 @@ The target, for three seeds named beforehand, was every pair within 0.5 ms and 1
 |---|---|---|
 | Halyard, 41 pairs, 12 s | 0.038, 0.038, 0.027; 0.50, 0.46, 0.23 | 0.05, 0.04, 0.07; 0.85, 0.78, 1.03 |
 | Its whole load, with each packet sent 0.1 ms later | 0.005, 0.007, 0.004; 0.05, 0.12, 0.04 | 0.03, 0.04, 0.02; 0.28, 0.85, 0.25 |
+| Mainsail, 340 pairs, 6 s | 0.014, 0.012, 0.018; 0.75, 0.49, 0.98 | 0.07, 0.06, 0.06; 5.6, 4.2, 4.5 |
+| Its whole load, with each packet sent 0.1 ms later, seed 7101 | 0.010; 0.38 | 0.07; 6.1 |
 
-The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. I have not found why.
+The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. I have not found why. On Mainsail 2, 0 and 5 pairs miss the wait's limit, and 6, 8 and 4 the loss's. Against itself the whole load has none and 7.
