@@ -185,6 +185,12 @@ std::string Host::reserved_run() const {
   return reserved_for_;
 }
 
+void Host::require_restored() {
+  if (const std::shared_lock lock(mutex_); is_catching_up())
+    throw CatchingUp(fmt::format("{} is repairing its store", spec_.name));
+  wait_until_restored();
+}
+
 void Host::wait_until_restored() {
   std::shared_lock lock(mutex_);
   changed_.wait(lock, [&] { return restored_ || shutting_down_; });

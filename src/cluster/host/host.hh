@@ -77,6 +77,10 @@ class Host {
   HostRun& started_run(const std::string& id);
   std::string reserved_run() const;
   void wait_until_restored();
+  // For what another host could answer. Throws CatchingUp.
+  void require_restored();
+  // With `mutex_` held. A host that shares its store has nothing to copy.
+  bool is_catching_up() const { return replicator_ && !restored_; }
   std::vector<std::string> rescue_output();
   std::vector<std::string> repair(bool scrub, bool at_once);
 

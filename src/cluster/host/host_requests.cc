@@ -55,7 +55,7 @@ EndpointId find_endpoint(const Scenario& scenario, const std::string& name) {
 }  // namespace
 
 void Host::answer(ControlChannel& client, const Reserve& request) {
-  wait_until_restored();
+  require_restored();
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, kEndsWithin, [&] { return !is_rehearsing_; });
   // One side of a partition may finish a little after the other, whose client then asks for the next run.
@@ -144,6 +144,7 @@ void Host::answer(ControlChannel& client, const AskStatus& request) {
   status.awaited = std::move(awaited);
   lock.lock();
   last_words_.add_to(status, request.run);
+  status.is_catching_up = is_catching_up();
   lock.unlock();
   if (!request.run.empty() && status.word_on != request.run && status.run != request.run && replicator_) {
     if (std::optional<Progress> word = stored_words_.on(request.run)) {
@@ -272,7 +273,7 @@ void Host::answer(ControlChannel& client, const Hold& request) {
 }
 
 void Host::answer_from_archive(ControlChannel& client, const ControlMessage& request) {
-  wait_until_restored();
+  require_restored();
   const WorkWatch watch([&](const WorkDone& done) {
     try {
       client.send(done);

@@ -24,7 +24,7 @@ inline auto fields(Counts& m) {
 inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {
   return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word,
-                  m.host_timeout);
+                  m.host_timeout, m.is_catching_up);
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
@@ -118,6 +118,7 @@ Failure failure_of(const std::exception& error) {
   if (dynamic_cast<const NotSaved*>(&error) != nullptr) failure.kind = Failure::Kind::kNotSaved;
   if (dynamic_cast<const KnockOn*>(&error) != nullptr) failure.kind = Failure::Kind::kKnockOn;
   if (dynamic_cast<const Unfit*>(&error) != nullptr) failure.kind = Failure::Kind::kUnfit;
+  if (dynamic_cast<const CatchingUp*>(&error) != nullptr) failure.kind = Failure::Kind::kCatchingUp;
   return failure;
 }
 
@@ -131,6 +132,8 @@ void throw_failure(const Failure& failure) {
       throw KnockOn(failure.message);
     case Failure::Kind::kUnfit:
       throw Unfit(failure.message);
+    case Failure::Kind::kCatchingUp:
+      throw CatchingUp(failure.message);
     default:
       throw HostDeclined(failure.message);
   }

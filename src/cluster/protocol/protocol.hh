@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <tuple>
 #include <variant>
@@ -27,13 +28,20 @@ struct Done {
 
 struct Failure {
   // From most to least telling, when several hosts fail at once.
-  enum class Kind : uint8_t { kInput, kNotSaved, kUnfit, kOther, kKnockOn };
+  enum class Kind : uint8_t { kInput, kNotSaved, kUnfit, kOther, kKnockOn, kCatchingUp };
   Kind kind = Kind::kOther;
   std::string message;
 };
 
+// The host has started, and has yet to repair its store. Until then it takes no run and answers nothing about
+// results, but other hosts can read and write its store.
+class CatchingUp : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Claims an idle host for as long as this connection lasts. Answer: HostReserved. A RunPlan must follow; for
-// a replay, after Pieces that add up to the recorded entries.
+// a replay, after Pieces that add up to the recorded entries. Before those, each Done renews the claim.
 struct Reserve {
   std::string run;
 };
@@ -123,6 +131,7 @@ struct Status {
   Progress word;
 
   std::vector<std::string> awaited;  // The runs for which clients hold it.
+  bool is_catching_up = false;       // It refuses requests with CatchingUp.
 
   bool is_idle() const { return state == State::kIdle; }
   bool is_running() const { return state == State::kRunning; }

@@ -12,6 +12,7 @@ ReceivedPlan::ReceivedPlan(ControlChannel& client, const std::filesystem::path& 
   // The client hears of a full disk only in answer to its plan, so the rest must still be read.
   std::exception_ptr failure;
   ControlMessage message = client.receive();
+  while (std::holds_alternative<Done>(message)) message = client.receive();
   for (; std::holds_alternative<Piece>(message); message = client.receive()) {
     try {
       if (!failure) entries().write(std::get<Piece>(message).bytes);

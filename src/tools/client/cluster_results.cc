@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <span>
+#include <utility>
 
+#include "base/remark.hh"
 #include "cluster/archive/archive.hh"
 #include "cluster/store/replicator.hh"
 #include "cluster/store/tls_network.hh"
@@ -96,15 +98,28 @@ ClusterResults::ClusterResults(const HostDirectory& directory, const std::vector
 
 void ClusterResults::try_hosts(const std::vector<size_t>& hosts, const std::function<bool(size_t)>& attempt) {
   std::exception_ptr first_failure;
-  for (const size_t host : hosts) {
-    try {
-      if (!attempt(host)) continue;
-      const auto served = std::ranges::find(hosts_, host);
-      std::rotate(hosts_.begin(), served, served + 1);
-      return;
-    } catch (const std::runtime_error&) {
-      if (!first_failure) first_failure = std::current_exception();
+  bool is_mistake = false;
+  for (std::vector<size_t> left = hosts;; scheduler_.sleep(kAskAgainAfter)) {
+    std::string delay;
+    for (const size_t host : std::exchange(left, {})) {
+      try {
+        if (!attempt(host)) continue;
+        const auto served = std::ranges::find(hosts_, host);
+        std::rotate(hosts_.begin(), served, served + 1);
+        return;
+      } catch (const CatchingUp& refusal) {
+        left.push_back(host);
+        delay = refusal.what();
+      } catch (const std::runtime_error& error) {
+        if (first_failure) continue;
+        first_failure = std::current_exception();
+        is_mistake = dynamic_cast<const InputError*>(&error) != nullptr;
+      }
     }
+    if (left.empty() || is_mistake) break;
+    // A simulation has no user.
+    if (!roll_.empty() && !std::exchange(has_told_of_wait_, true))
+      remark("skein: waiting, since {}\n", delay);
   }
   if (first_failure) std::rethrow_exception(first_failure);
 }

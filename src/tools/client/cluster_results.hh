@@ -40,6 +40,7 @@ class ClusterResults final : public Results {
 
  private:
   // Stops at the first host for which `attempt` returns true. Throws the first failure if none does.
+  // Hosts that are catching up are waited for only then, and not if another has found fault with the request.
   void try_hosts(const std::vector<size_t>& hosts, const std::function<bool(size_t)>& attempt);
   template <typename Answer>
   Answer ask(size_t host, const ControlMessage& request);
@@ -58,6 +59,7 @@ class ClusterResults final : public Results {
   Scheduler& scheduler_;
   std::vector<Reply> replies_;  // If it was given them.
   std::vector<std::string> roll_;
+  bool has_told_of_wait_ = false;
   std::set<size_t> silent_;  // Those that did not answer the latest request.
 };
 

@@ -23,6 +23,9 @@ struct Reply {
 
   // Whether it could be in a run, unseen.
   bool is_unseen() const { return !status && !is_off; }
+  bool is_catching_up() const { return status && status->is_catching_up; }
+  // Whether it can be given a run, once it has ended any other.
+  bool is_ready() const { return status && !status->is_catching_up; }
 };
 
 // For when every host of a run stands still. A sweep has other hosts on which to do the run.
@@ -80,6 +83,12 @@ class HostDirectory {
 class Unreachable : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+// Fewer hosts answer than a run needs, so it was not started.
+class TooFewHosts : public Unreachable {
+ public:
+  using Unreachable::Unreachable;
 };
 
 }  // namespace skein

@@ -8,6 +8,7 @@
 #include <future>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "base/mapped_file.hh"
 #include "base/process.hh"
@@ -33,19 +34,58 @@ struct Reserved {
   uint64_t order = 0;
 };
 
-std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
-  const std::vector<Reply> replies = directory.call_roll();
+bool is_named(const HostSpec& host, const Scenario& scenario) {
+  return std::ranges::count(scenario.endpoints, host.name, &Endpoint::host) > 0;
+}
+
+// A host that is catching up gets the time that it takes with little to repair. After that it is waited for
+// only if the run cannot do without it. No host is reserved meanwhile.
+std::vector<Reply> call_roll_for_run(const HostDirectory& directory, const ScenarioBundle& bundle,
+                                     const RunOptions& options) {
+  const Deadline usual = after(2 * HostDirectory::kAnswerWithin);
+  std::optional<Scenario> scenario;
+  for (bool has_told = false;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
+    std::vector<Reply> replies = directory.call_roll();
+    const bool are_enough =
+        std::cmp_greater_equal(std::ranges::count_if(replies, &Reply::is_ready), options.least_hosts);
+    const bool is_overdue = std::chrono::steady_clock::now() > usual;
+    // A sweep forms another group.
+    const bool waits_for_any =
+        options.on_stall == OnStall::kWait && (!is_overdue || !are_enough || options.keeps_hosts);
+    std::vector<size_t> awaited;
+    for (size_t host = 0; host < replies.size(); ++host) {
+      if (!replies[host].is_catching_up()) continue;
+      if (waits_for_any || is_named(directory.cluster().hosts[host],
+                                    scenario ? *scenario : scenario.emplace(load_bundle(bundle))))
+        awaited.push_back(host);
+    }
+    if (awaited.empty()) return replies;
+    if (was_interrupted()) throw std::runtime_error("interrupted before the run started");
+    if (is_overdue && !std::exchange(has_told, true))
+      remark("skein: waiting for the repair of the store on {}\n", directory.names_of(awaited));
+  }
+}
+
+std::vector<HostSpec> ready_hosts(const HostDirectory& directory, const ScenarioBundle& bundle,
+                                  const RunOptions& options) {
+  const std::vector<Reply> replies = call_roll_for_run(directory, bundle, options);
   directory.require_answer(replies);
   std::vector<HostSpec> hosts;
+  std::vector<std::string> absences;
   for (size_t host = 0; host < replies.size(); ++host) {
-    if (replies[host].refused) throw Refused(replies[host].trouble);
+    const Reply& reply = replies[host];
+    if (reply.refused) throw Refused(reply.trouble);
     const HostSpec& spec = directory.cluster().hosts[host];
-    if (replies[host].status) {
+    if (reply.is_ready()) {
       hosts.push_back(spec);
     } else {
-      remark("skein: running without {}: {}\n", spec.name, replies[host].trouble);
+      absences.push_back(
+          fmt::format("{}: {}", spec.name, reply.status ? "it is repairing its store" : reply.trouble));
     }
   }
+  if (hosts.size() < options.least_hosts)
+    throw TooFewHosts(fmt::format("too few hosts are up for a run ({})", fmt::join(absences, "; ")));
+  for (const std::string& absence : absences) remark("skein: running without {}\n", absence);
   return hosts;
 }
 
@@ -72,7 +112,7 @@ ControlMessage await_answer(const HostDirectory& directory, ControlChannel& host
 
 Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, const RunOptions& options) {
   constexpr Nanos kRehearsal = std::chrono::seconds{1};
-  std::vector<HostSpec> hosts = hosts_that_answer(directory);
+  std::vector<HostSpec> hosts = ready_hosts(directory, bundle, options);
   if (options.offline || options.sync == Sync::kLoose || share_one_machine(hosts)) return {std::move(hosts)};
   try {
     Lineup lineup = audition(directory, hosts, bundle, options, kRehearsal);
@@ -84,7 +124,7 @@ Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, 
     remark("skein: the hosts' rehearsal failed: {}\n", error.what());
     while (options.on_stall == OnStall::kWait && !was_interrupted() && all_stand_still(directory, hosts))
       std::this_thread::sleep_for(kWakeWithin);
-    return {hosts_that_answer(directory)};
+    return {ready_hosts(directory, bundle, options)};
   }
 }
 
@@ -99,8 +139,11 @@ Reserved reserve_hosts(const HostDirectory& directory, const std::vector<HostSpe
       host.send(Reserve{run});
       return ControlChannel::expect<HostReserved>(await_answer(directory, host, hosts, on_stall, Nanos{0}));
     });
-    if (answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout)
-      remark("skein: waiting for {}, which is repairing its store or ending a run\n", spec.name);
+    for (bool has_told = false; answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout;) {
+      if (!std::exchange(has_told, true)) remark("skein: waiting for {}, which is ending a run\n", spec.name);
+      for (size_t earlier = 0; earlier < reserved.hosts.size(); ++earlier)
+        reserved.channels[earlier]->send(Done{});
+    }
     reserved.order = std::max(reserved.order, reserved.reports.emplace_back(answer.get()).least_order);
     reserved.hosts.push_back(spec);
   }

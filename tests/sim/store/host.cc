@@ -50,7 +50,8 @@ class LabHost {
   void serve(const std::string& service, Socket& caller) {
     if (service == "store") return replicator_.serve(caller);
     if (service == "status") return;
-    while (!restored_ && process_.is_alive()) process_.sleep(100ms);
+    // A real client waits likewise before it reserves the hosts that it needs.
+    while (service == "run" && !restored_ && process_.is_alive()) process_.sleep(100ms);
     const std::string request = caller.receive(4 * kPatience);
     service == "run" ? take_part(caller, request) : answer(caller, decode_message(request));
   }
@@ -73,6 +74,10 @@ class LabHost {
         std::holds_alternative<AskDraft>(request) || std::holds_alternative<AskCommit>(request);
     if (!may_write) Process::activity() = "reading";
     try {
+      if (!restored_) {
+        lab_.simulation.count("requests refused while catching up");
+        throw CatchingUp("it is repairing its store");
+      }
       answer_about_results(archive_, request, send);
     } catch (const std::exception& error) {
       send(failure_of(error));

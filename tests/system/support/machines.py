@@ -66,12 +66,12 @@ class Machines:
         cores = ["taskset", "--cpu-list", ",".join(map(str, self._cores[name]))]
         self.hosts[name] = self.skein.spawn([*self.network.on(name), *cores, *environment, *host], name)
 
-    def start(self, names=None):
+    def start(self, names=None, wait=True):
         """Starts those that are not running, and waits until they have repaired themselves."""
         stopped = [name for name in names or self.names if not self.is_running(name)]
         for name in stopped:
             self._start(name)
-        for name in stopped:
+        for name in stopped if wait else []:
             host = self.hosts[name]
             wait_until(lambda: "ready" in host.stdout or host.status is not None, f"{name} to be ready")
             assert host.status is None, str(host)
