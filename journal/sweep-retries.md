@@ -26,3 +26,25 @@ A run that started and then failed always counts, or one that kills its host wou
 With a host away for 10 s, five runs of five now finish. The sweep does not watch for the host's return, so it may rest up to 32 s longer than it must.
 
 A run is now cut short if no host is left up, or if `on_host_loss` stopped it. A run that lost one host and went on to its end is still kept, as `degraded`; so is one that fell behind, which another try would not mend.
+
+## Groups from the hosts that are up
+
+Groups were fixed slices of the cluster's file, and a run started on whichever of its group answered. With one of four hosts dead and `--hosts 2`, runs that needed two cores were made on one, fell 5 s behind, and were kept, since they had lost no host.
+
+| option | |
+|---|---|
+| Keep the slices, and rest one that lacks a host | Two dead hosts in two slices leave two good ones idle. Not built |
+| Form a new group for every run | `RunQueue` learns which hosts fail by their job. A full disk would move from job to job, and use up tries. Not built |
+| **A job keeps its hosts while all are up, and otherwise pools them with the spares** | A host that is up and fails everything still holds its partners |
+
+A group has two sizes. Demanding the size that it wants would stop every sweep with a named host, which wants the whole cluster, as soon as any host is dead.
+The launch counts the hosts again, since one may die after the roll call. Too few costs no try, and the run stays at the front: every run needs as many, so none could go first.
+
+## Hosts that are repairing
+
+A host that had just started answered `status`, and held every other request until its repair was over. So `fetch` hung on the file's first host, and `run` kept its other hosts reserved past their 30 s of patience.
+It now refuses those requests at once, and its status says why. A client asks the others, and comes back to it only if none of them served, so no answer rests on fewer hosts than before. The exception is a mistake, such as an unknown id, which needs no second opinion.
+`run` waits before it reserves any host. It gives a repair 5 s, or a cluster that has just been switched on would run on whichever host was ready first. A wait for a host that is ending a run could outlast the same 30 s, so the client renews its other claims meanwhile.
+
+With 45 MB to repair at 20 Mbit/s, a run on all three hosts now starts after 58 s, where it failed. `fetch` and `runs` no longer wait for a repair of 60 MB.
+One wait is left, and a first version of the test ran into it. `fetch` of a result that has too few copies first sends one to the repairing host: of 20 MB at 1 Mbit/s, it was still sending after 80 s. That copy is what "saved" promises once a third host is up, so it stays.

@@ -264,14 +264,44 @@ def test_a_run_that_a_host_cuts_short_is_done_again(skein, local_cluster, hosts,
     assert column(skein, "run") != [cut]
 
 
+def test_groups_are_formed_from_the_hosts_that_are_up(skein, local_cluster):
+    cluster = local_cluster(4)
+    for name in ("h1", "h2"):
+        os.kill(cluster.pid(name), signal.SIGKILL)
+    sweep(skein, skein.write(loaded()), "--seeds", "1-3", "--offline", "--hosts", 2, *cluster.options)
+    assert hosts_of_runs(skein) == [["h0", "h3"]] * 3
+
+
+def test_no_run_starts_on_too_few_hosts(skein, local_cluster):
+    cluster = local_cluster(3)
+    file = skein.write(scenario(duration="2 s", apps=[MARK]))
+    running = start_sweep(skein, file, "--seeds", "1-2", "--hosts", 3, *cluster.options)
+    wait_until(lambda: starts(skein), "the first run")
+    os.kill(cluster.pid("h2"), signal.SIGKILL)
+    wait_until(lambda: "too few hosts are up" in running.stderr, "the sweep to wait for its host")
+    assert starts(skein) == 1
+    cluster.up()
+    running.wait(FINISHED)
+    assert_all_whole(skein, 2)
+    assert hosts_of_runs(skein) == [cluster.names] * 2
+
+
+def test_a_sweep_of_named_hosts_does_without_another(skein, local_cluster):
+    cluster = local_cluster(3)
+    os.kill(cluster.pid("h2"), signal.SIGKILL)
+    pinned = skein.write(loaded(endpoints=[endpoint("london", host="h1")]))
+    sweep(skein, pinned, "--offline", *cluster.options)
+    assert hosts_of_runs(skein) == [["h0", "h1"]]
+
+
 @pytest.mark.parametrize("hosts, named", [(3, True), (2, False)], ids=["named", "one copy is not saved"])
 def test_a_sweep_waits_for_a_host_that_its_runs_need(skein, local_cluster, hosts, named):
     cluster = local_cluster(hosts)
     endpoints = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
     file = skein.write(scenario(duration="2 s", apps=[MARK], **({"endpoints": endpoints} if named else {})))
-    running = start_sweep(skein, file, "--seeds", "1-2", "--hosts", hosts, *cluster.options)
+    running = start_sweep(skein, file, "--seeds", "1-2", "--jobs", 1, *cluster.options)
     wait_until(lambda: starts(skein), "the first run")
-    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    os.kill(cluster.pid("h1" if named else "h0"), signal.SIGKILL)
     wait_until(lambda: running.stderr.count("[will try again]") > 4, "more tries than two runs have")
     cluster.up()
     running.wait((*FINISHED, DEGRADED))

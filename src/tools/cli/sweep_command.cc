@@ -61,11 +61,11 @@ class SweepCommand final : public Command {
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
-    const std::vector<Allocation> allocations = make_allocations(plan, request_);
+    const std::vector<Job> jobs = make_jobs(plan, request_);
     const SweepFolder folder(out_);
     Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
-    sweep.run(allocations);
+    sweep.run(jobs);
 
     fmt::print("{}{}written to {}\n", table_as_text(plan, sweep.figures()),
                checks_as_text(arms_of(plan, sweep.figures()), sweep.checks()), folder.table().string());

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <memory>
+#include <utility>
 
 #include "base/cgroup.hh"
 #include "cluster/capacity/hardware.hh"
@@ -12,6 +14,7 @@
 #include "cluster/run/core_affinity.hh"
 #include "tools/client/follow.hh"
 #include "tools/client/in_parallel.hh"
+#include "tools/sweep/host_pool.hh"
 
 namespace skein {
 namespace {
@@ -62,25 +65,33 @@ RunNeeds needs_of(const SweepPlan& plan, const AllocationRequest& request) {
 }
 
 // How many of the cluster's hosts each run gets. Any group may get any run, so the slowest hosts decide.
-size_t group_size(const SweepPlan& plan, const AllocationRequest& request) {
+GroupSize group_size(const SweepPlan& plan, const AllocationRequest& request) {
   const size_t all = request.rooms.size();
   std::vector<HostRoom> rooms = request.rooms;
   std::ranges::stable_sort(rooms, {}, [](const HostRoom& room) { return room.cores / room.hop_ns; });
   const auto slowest = [&](size_t count) {
     return std::vector(rooms.begin(), rooms.begin() + static_cast<ptrdiff_t>(count));
   };
-  const auto size_for = [&](const Scenario& scenario) -> size_t {
-    if (request.hosts == 0 && all > 1 && !names_a_host(scenario)) {
-      const size_t fewest = fewer_hosts_that_fit(scenario, all, 1, slowest).value_or(all);
-      return std::max<size_t>(all / std::max<size_t>(all / fewest, request.jobs), 1);
+  const auto size_for = [&](Scenario scenario) -> GroupSize {
+    const bool is_pinned = names_a_host(scenario);
+    if (request.hosts > 0 || all == 1 || is_pinned) {
+      const Preview refuses_what_cannot_start(scenario, request.rooms, kQuickSurvey);
     }
-    const Preview refuses_what_cannot_start(scenario, request.rooms, kQuickSurvey);
-    if (request.hosts == 0) return all;
-    if (names_a_host(scenario) && request.hosts < all)
+    if (is_pinned && request.hosts > 0 && request.hosts < all)
       throw InputError("an endpoint names its host, so each run needs the whole cluster; leave --hosts out");
-    return request.hosts;
+    if (request.hosts > 0) return {request.hosts, request.hosts};
+    if (all == 1) return {};
+    // A run also waits for the hosts that it names, when it is launched.
+    for (Endpoint& endpoint : scenario.endpoints) endpoint.host.clear();
+    const size_t fewest = fewer_hosts_that_fit(scenario, all, 1, slowest).value_or(all);
+    const size_t wanted =
+        is_pinned ? all : std::max<size_t>(all / std::max<size_t>(all / fewest, request.jobs), 1);
+    return {wanted, std::min(fewest, wanted)};
   };
-  return std::ranges::max(judge_each(plan, size_for));
+  GroupSize most;
+  for (const GroupSize& size : judge_each(plan, size_for))
+    most = {std::max(most.wanted, size.wanted), std::max(most.least, size.least)};
+  return most;
 }
 
 // All of them, if there are too few to share out.
@@ -104,7 +115,7 @@ Cores without(const Cores& all, const Cores& taken) {
   return rest;
 }
 
-std::vector<Allocation> allocations_here(const SweepPlan& plan, const AllocationRequest& request) {
+std::vector<Job> jobs_here(const SweepPlan& plan, const AllocationRequest& request) {
   const RunNeeds needs = needs_of(plan, request);
   const Cores& pinned = request.options.cores;
   const Cores others = without(CoreAffinity(pinned).original(), pinned);
@@ -114,46 +125,86 @@ std::vector<Allocation> allocations_here(const SweepPlan& plan, const Allocation
   if (!pinned.empty()) fit = std::min(fit, pinned.size() / needs.emulator_cores);
   fit = std::min(fit, static_cast<size_t>(local_hardware().memory_bytes / needs.memory_bytes));
 
-  std::vector<Allocation> allocations(
-      std::clamp<size_t>(request.jobs > 0 ? request.jobs : fit, 1, plan.runs().size()),
-      {.private_hosts = std::max(request.hosts, 1U), .options = request.options});
-  for (size_t at = 0; at < allocations.size(); ++at) {
-    allocations[at].options.cores = share_of(pinned, at, allocations.size());
-    allocations[at].cores = joined(allocations[at].options.cores, share_of(others, at, allocations.size()));
+  std::vector<Job> jobs(std::clamp<size_t>(request.jobs > 0 ? request.jobs : fit, 1, plan.runs().size()));
+  for (size_t at = 0; at < jobs.size(); ++at) {
+    Allocation allocation{.private_hosts = std::max(request.hosts, 1U), .options = request.options};
+    allocation.options.cores = share_of(pinned, at, jobs.size());
+    allocation.cores = joined(allocation.options.cores, share_of(others, at, jobs.size()));
+    jobs[at] = {.cores = allocation.cores, .allocate = [allocation] { return allocation; }};
   }
-  return allocations;
+  return jobs;
 }
 
-std::vector<Allocation> allocations_on(const Cluster& cluster, const SweepPlan& plan,
-                                       const AllocationRequest& request) {
-  const size_t size = group_size(plan, request);
-  const size_t fit = cluster.hosts.size() / size;
+Cluster part_of(const Cluster& cluster, const HostPool::Hosts& hosts) {
+  Cluster part{.file = cluster.file, .credentials = cluster.credentials};
+  for (const size_t host : hosts) part.hosts.push_back(cluster.hosts[host]);
+  return part;
+}
+
+// Throws if too few are up.
+HostPool::Hosts muster(HostPool& pool, size_t job, const Cluster& cluster, size_t least) {
+  std::optional<HostDirectory> called;
+  std::vector<Reply> replies;
+  HostPool::Hosts group = pool.muster(job, [&](const HostPool::Hosts& hosts) {
+    replies = called.emplace(part_of(cluster, hosts)).call_roll();
+    HostPool::Hosts ready;
+    for (size_t at = 0; at < hosts.size(); ++at) {
+      if (replies[at].is_ready()) ready.push_back(hosts[at]);
+    }
+    return ready;
+  });
+  if (!group.empty()) return group;
+  std::vector<size_t> repairing, down;
+  for (size_t at = 0; at < replies.size(); ++at) {
+    if (!replies[at].is_ready()) (replies[at].status ? repairing : down).push_back(at);
+  }
+  if (replies.size() - down.size() >= least)
+    throw HostsAreComing(
+        fmt::format("waiting for the repair of the store on {}", called.value().names_of(repairing)));
+  called.value().require_answer(replies);
+  if (const auto refusal = std::ranges::find_if(replies, &Reply::refused); refusal != replies.end())
+    throw Refused(refusal->trouble);
+  throw TooFewHosts(fmt::format(
+      "too few hosts are up for a group of {} without {} ({}); start them with `skein cluster up {}`", least,
+      called.value().names_of(down), replies[down.front()].trouble, cluster.file.string()));
+}
+
+// `allocation` comes with the whole cluster in the file's order, and with the cores of all its hosts.
+Allocation on_hosts(Allocation allocation, const HostPool::Hosts& hosts) {
+  Cluster& whole = allocation.whole.value();
+  const std::vector<RunPlan> shares = split_cores(whole.hosts, std::exchange(allocation.options.cores, {}));
+  for (const size_t host : hosts)
+    allocation.options.cores = joined(allocation.options.cores, shares[host].cores);
+  const Cluster& group = allocation.group.emplace(part_of(whole, hosts));
+  std::rotate(whole.hosts.begin(), whole.hosts.begin() + static_cast<ptrdiff_t>(hosts.front()),
+              whole.hosts.end());
+  std::stable_partition(whole.hosts.begin(), whole.hosts.end(), [&](const HostSpec& host) {
+    return std::ranges::count(group.hosts, host.name, &HostSpec::name) > 0;
+  });
+  return allocation;
+}
+
+std::vector<Job> jobs_on(const Cluster& cluster, const SweepPlan& plan, const AllocationRequest& request) {
+  const GroupSize size = group_size(plan, request);
+  const size_t fit = cluster.hosts.size() / size.wanted;
   if (fit < std::max(request.jobs, 1U)) {
     throw InputError(
         fmt::format("{} has {} hosts, too few for {} at a time on {} each; lower --hosts or --jobs",
-                    cluster.file.string(), cluster.hosts.size(), std::max(request.jobs, 1U), size));
+                    cluster.file.string(), cluster.hosts.size(), std::max(request.jobs, 1U), size.wanted));
   }
 
-  const std::vector<RunPlan> shares = split_cores(cluster.hosts, request.options.cores);
-  std::vector<Allocation> allocations(std::min(request.jobs > 0 ? request.jobs : fit, plan.runs().size()));
-  for (size_t at = 0; at < allocations.size(); ++at) {
-    Cluster group{.file = cluster.file, .credentials = cluster.credentials};
-    RunOptions options = request.options;
-    options.cores.clear();
-    for (size_t host = at * size; host < (at + 1) * size; ++host) {
-      group.hosts.push_back(cluster.hosts[host]);
-      options.cores = joined(options.cores, shares[host].cores);
-    }
-    Cluster whole = cluster;
-    std::rotate(whole.hosts.begin(), whole.hosts.begin() + static_cast<ptrdiff_t>(at * size),
-                whole.hosts.end());
-    // This machine may be one of the cluster's.
-    allocations[at] = {.group = std::move(group),
-                       .whole = std::move(whole),
-                       .cores = without(allowed_cores(), request.options.cores),
-                       .options = std::move(options)};
-  }
-  return allocations;
+  const size_t count = std::min(request.jobs > 0 ? request.jobs : fit, plan.runs().size());
+  const auto pool = std::make_shared<HostPool>(cluster.hosts.size(), count, size);
+  // This machine may be one of the cluster's.
+  Allocation common{
+      .whole = cluster, .cores = without(allowed_cores(), request.options.cores), .options = request.options};
+  common.options.least_hosts = size.least;
+  std::vector<Job> jobs;
+  jobs.reserve(count);
+  for (size_t job = 0; job < count; ++job)
+    jobs.push_back({common.cores, size.wanted,
+                    [=] { return on_hosts(common, muster(*pool, job, cluster, size.least)); }});
+  return jobs;
 }
 
 }  // namespace
@@ -190,9 +241,9 @@ GroupState Allocation::state() const {
   return state;
 }
 
-std::vector<Allocation> make_allocations(const SweepPlan& plan, const AllocationRequest& request) {
-  return request.cluster.empty() ? allocations_here(plan, request)
-                                 : allocations_on(load_cluster(request.cluster), plan, request);
+std::vector<Job> make_jobs(const SweepPlan& plan, const AllocationRequest& request) {
+  return request.cluster.empty() ? jobs_here(plan, request)
+                                 : jobs_on(load_cluster(request.cluster), plan, request);
 }
 
 }  // namespace skein

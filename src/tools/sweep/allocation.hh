@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/capacity/cost_model.hh"
@@ -22,8 +23,7 @@ struct GroupState {
   bool is_taken = false;  // One of them has a run, which may be another user's.
 };
 
-// The resources for one of a sweep's parallel jobs: some of this machine's cores, or some of a cluster's
-// hosts.
+// The resources for one run: some of this machine's cores, or some of a cluster's hosts.
 struct Allocation {
   std::optional<Cluster> group;  // The cluster, with only this allocation's hosts.
   std::optional<Cluster> whole;  // The cluster, with those hosts first.
@@ -39,8 +39,22 @@ struct Allocation {
   Client client() const { return whole ? Client(*whole) : Client(std::filesystem::path{}); }
 };
 
-// Allocations share no core or host, unless `jobs` asks for more allocations than there are cores. Throws
-// InputError, also for a scenario that no host would accept.
-std::vector<Allocation> make_allocations(const SweepPlan& plan, const AllocationRequest& request);
+// Too few hosts are ready, but enough will be once they have repaired their stores.
+class HostsAreComing : public TooFewHosts {
+ public:
+  using TooFewHosts::TooFewHosts;
+};
+
+// One of a sweep's parallel lines of runs.
+struct Job {
+  Cores cores;       // As in each of its allocations.
+  size_t hosts = 0;  // Of a cluster, that it wants for a run.
+  // For its next run. Throws Unreachable or Refused if too few hosts are up.
+  std::function<Allocation()> allocate;
+};
+
+// Jobs share no core or host, unless more are asked for than there are cores. Throws InputError, also for a
+// scenario that no host would accept.
+std::vector<Job> make_jobs(const SweepPlan& plan, const AllocationRequest& request);
 
 }  // namespace skein

@@ -35,14 +35,15 @@ void RunQueue::finish(size_t allocation) {
   allocations_[allocation] = {.has_answered = true};
 }
 
-bool RunQueue::find_absent(size_t allocation, size_t run, Moment now) {
+bool RunQueue::find_absent(size_t allocation, size_t run, Moment now, bool are_coming) {
   --under_way_;
   waiting_.push_front(run);
   Health& health = allocations_[allocation];
   health.rests_until = now + kShortestRest;
-  if (health.absent_since) return false;
-  health.absent_since = now;
-  return true;
+  const bool is_news = !health.absent_since;
+  if (is_news || are_coming) health.absent_since = now;
+  health.has_answered |= are_coming;
+  return is_news;
 }
 
 bool RunQueue::fail(size_t allocation, size_t run, Failure failure, Moment now) {

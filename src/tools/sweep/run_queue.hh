@@ -41,8 +41,9 @@ class RunQueue {
   void repeat(size_t run) { waiting_.push_back(run); }
 
   void finish(size_t allocation);
-  // None of its hosts answered, so the run was not tried. True if they have only now gone.
-  bool find_absent(size_t allocation, size_t run, Moment now);
+  // Too few hosts were up, so the run was not tried. True if they have only now gone. Hosts that `are_coming`
+  // answer, and are waited for as long as they do.
+  bool find_absent(size_t allocation, size_t run, Moment now, bool are_coming = false);
   // True if the run will be tried again.
   bool fail(size_t allocation, size_t run, Failure failure, Moment now);
 

@@ -181,14 +181,14 @@ bool Sweep::wants_another_attempt(size_t run, const RunFigures& latest) const {
   return latest.cells.contains("folder") && !latest.counts() && attempts_[run].results() < most_results_[run];
 }
 
-void Sweep::run(const std::vector<Allocation>& allocations) {
-  const Allocation& first = allocations.front();
-  remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), allocations.size(),
-         first.group ? fmt::format(", on {} each", counted(first.group->hosts.size(), "host")) : "");
+void Sweep::run(const std::vector<Job>& jobs) {
+  const size_t hosts = jobs.front().hosts;
+  remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), jobs.size(),
+         hosts > 0 ? fmt::format(", on {} each", counted(hosts, "host")) : "");
   write_tables();
-  queue_.emplace(to_do_, allocations.size());
-  in_parallel(allocations.size(), [&](size_t job) {
-    work_at(job, allocations[job]);
+  queue_.emplace(to_do_, jobs.size());
+  in_parallel(jobs.size(), [&](size_t job) {
+    work_at(job, jobs[job]);
     return true;
   });
   write_tables();
@@ -206,8 +206,8 @@ int Sweep::exit_status() const {
 
 // A cluster's hosts start their next run while this machine writes the last one's files. Hosts on this
 // machine would share their cores with that work, so they wait for it.
-void Sweep::work_at(size_t job, const Allocation& allocation) {
-  name_and_pin_thread("sweep", allocation.cores);
+void Sweep::work_at(size_t job, const Job& means) {
+  name_and_pin_thread("sweep", means.cores);
   std::future<void> writing;
   while (const std::optional<size_t> run = take(job)) {
     std::promise<void> promise;
@@ -215,10 +215,8 @@ void Sweep::work_at(size_t job, const Allocation& allocation) {
     std::future<void> work = std::async(std::launch::async, [&, run, promise = std::move(promise)]() mutable {
       std::promise<void> hosts_freed = std::move(promise);  // An exception breaks it, which ends the wait.
       bool is_released = false;
-      see_through(job, *run, allocation, [&] {
-        if (!allocation.group || std::exchange(is_released, true)) return;
-        hosts_freed.set_value();
-        if (!allocation.options.offline) ::setpriority(PRIO_PROCESS, 0, kWritingNice);
+      see_through(job, *run, means, [&] {
+        if (means.hosts > 0 && !std::exchange(is_released, true)) hosts_freed.set_value();
       });
       if (!is_released) hosts_freed.set_value();
     });
@@ -237,14 +235,21 @@ std::optional<size_t> Sweep::take(size_t job) {
   }
 }
 
-void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, const Release& release) {
+void Sweep::see_through(size_t job, size_t run, const Job& means, const Release& release) {
   bool has_answered = false;
   std::string started_as;
   RunFigures figures;
   try {
+    const Allocation allocation = means.allocate();
     count_hosts(job, allocation.state().answering);
     has_answered = true;
-    figures = attempt(plan_.runs()[run], allocation, release, started_as);
+    const Release step_back = [&] {
+      release();
+      if (allocation.group && !allocation.options.offline) ::setpriority(PRIO_PROCESS, 0, kWritingNice);
+    };
+    figures = attempt(plan_.runs()[run], allocation, step_back, started_as);
+  } catch (const TooFewHosts& error) {
+    return give_back(job, run, error);
   } catch (const Unreachable& error) {
     if (!has_answered) return give_back(job, run, error);
     figures = failure(error, 5);
@@ -258,7 +263,7 @@ void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, co
     figures = failure(error, 5);
   }
   using enum RunQueue::Failure;
-  const RunQueue::Failure before_start = allocation.group && figures.exit_status != 2 ? kAtStart : kRefused;
+  const RunQueue::Failure before_start = means.hosts > 0 && figures.exit_status != 2 ? kAtStart : kRefused;
   if (!started_as.empty()) figures.cells["run"] = started_as;
   record(job, run, std::move(figures), started_as.empty() ? before_start : kInRun);
 }
@@ -335,7 +340,9 @@ void Sweep::count_hosts(size_t job, size_t answering) {
 
 void Sweep::give_back(size_t job, size_t run, const Unreachable& why) {
   const std::lock_guard lock(mutex_);
-  if (queue_->find_absent(job, run, std::chrono::steady_clock::now())) remark("skein: {}\n", why.what());
+  const bool are_coming = dynamic_cast<const HostsAreComing*>(&why) != nullptr;
+  if (queue_->find_absent(job, run, std::chrono::steady_clock::now(), are_coming))
+    remark("skein: {}\n", why.what());
   run_ended_.notify_all();
 }
 

@@ -22,13 +22,13 @@ struct SweepOptions {
   std::vector<std::string> ignored;  // Patterns for what is not watched in the scenario's folder.
 };
 
-// Does the runs of a plan that its folder lacks, one thread to an allocation, and reports on stderr.
+// Does the runs of a plan that its folder lacks, one thread to a job, and reports on stderr.
 class Sweep {
  public:
   Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOptions& options);
 
   // Returns once each run has been tried, or after an interrupt. The folder then has the table.
-  void run(const std::vector<Allocation>& allocations);
+  void run(const std::vector<Job>& jobs);
 
   // One for each of the plan's runs.
   const std::vector<RunFigures>& figures() const { return figures_; }
@@ -45,9 +45,9 @@ class Sweep {
   void place_attempts(size_t run);
   void note_attempt(size_t run, const RunFigures& figures);
   bool wants_another_attempt(size_t run, const RunFigures& latest) const;
-  void work_at(size_t job, const Allocation& allocation);
+  void work_at(size_t job, const Job& means);
   std::optional<size_t> take(size_t job);
-  void see_through(size_t job, size_t run, const Allocation& allocation, const Release& release);
+  void see_through(size_t job, size_t run, const Job& means, const Release& release);
   RunFigures attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
                      std::string& started_as) const;
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;

@@ -99,6 +99,17 @@ TEST(RunQueue, ItWaitsOutARebootOfItsOnlyHostsButNoMore) {
   EXPECT_EQ(away_for(4min).done_by.size(), 1);
 }
 
+TEST(RunQueue, ItWaitsForHostsThatAreRepairingHoweverLongThatTakes) {
+  RunQueue queue({0}, 1);
+  RunQueue::Moment now{};
+  for (; now < RunQueue::Moment{1h}; now += 1s) {
+    ASSERT_EQ(queue.take(0, now), 0U);
+    EXPECT_EQ(queue.find_absent(0, 0, now, true), now == RunQueue::Moment{});
+  }
+  EXPECT_FALSE(queue.is_over(now));
+  EXPECT_TRUE(queue.is_over(now + RunQueue::kLongestAbsence));
+}
+
 TEST(RunQueue, ItWaitsOutAnOutageOfSomeOfAGroupButNoMore) {
   for (const Try outage : {Try::kLacksAHost, Try::kCannotStart}) {
     const auto out_for = [&](Nanos span) {
