@@ -3,6 +3,7 @@
 #include "base/host_timeout.hh"
 #include "dataplane/frame/entry_point.hh"
 #include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/peers/probe.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -121,7 +122,7 @@ void PeerIntake::slip(const Peer& peer, Entering& batch) {
 
 // A parked packet takes a third of the room while it is packed, and none in a worker's cache.
 bool PeerIntake::try_to_deal(Entering& batch) {
-  constexpr Nanos kUnpackAhead = std::chrono::milliseconds{6};
+  const Nanos kUnpackAhead = probe::kUnpack;
   if (slack_ > Nanos{0} && batch.packets.earliest() > watermarks_.posted.least() + kUnpackAhead) return false;
   const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
   if (slot == nullptr) return false;
