@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "dataplane/peers/probe.hh"
-
 namespace skein {
 
 std::optional<std::vector<HostId>> BalanceWatch::look(std::span<const Progress> hosts,
@@ -20,7 +18,6 @@ std::optional<std::vector<HostId>> BalanceWatch::look(std::span<const Progress> 
     balancer_.note(host.facts.host, host.effort);
     up &= ~host.lost;
   }
-  if (!probe::kMoves) return std::nullopt;
   if (search_.valid()) {
     if (search_.wait_for(Nanos{0}) != std::future_status::ready) return std::nullopt;
     std::optional<std::vector<HostId>> found = search_.get();

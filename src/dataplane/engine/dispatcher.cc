@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/peers/peer_lookahead.hh"
-#include "dataplane/peers/probe.hh"
+#include "dataplane/scheduler/parking.hh"
 #include "model/link/link_end.hh"
 
 namespace skein {
@@ -147,30 +147,11 @@ void Dispatcher::look_up_slots(const Slot& present) {
 }
 
 void Dispatcher::park_leaving(Nanos slack) {
-  size_t kept = 0;
   for (Leaving& one : leaving_) {
-    const std::chrono::microseconds parked = probe::parking_at(one.time, one.slot->start, one.slot->end, slack);
+    const std::chrono::microseconds parked = parking_at(one.time, one.slot->start, one.slot->end, slack);
     one.time += parked;
     buffers_[one.packet.buffer()].add_parked(parked);
-    if (one.time >= one.slot->end) {
-      const Slot& slot = *(one.slot = cursor_.at(one.time).slot.get());
-      Course& course = one.packet.course;
-      course.aim_at(slot.column_of[index_of(one.packet.to())]);
-      const NodeId next = owner_of(setup_.network, slot, course.node(), course.column(), keys_.of(one.packet));
-      const bool goes_on = next != kNoNode && course.column() != RouteTable::kUnreachable;
-      one.host = goes_on ? slot.host_of[index_of(next)] : setup_.host;
-      if (one.host == setup_.host) {
-        add(std::move(one.packet), one.time, &slot);
-        continue;
-      }
-    }
-    if (&leaving_[kept++] != &one) leaving_[kept - 1] = std::move(one);
   }
-  std::vector<Leaving> left;
-  if (kept == leaving_.size()) return;
-  for (size_t at = 0; at < kept; ++at) left.push_back(std::move(leaving_[at]));
-  leaving_.clear();
-  for (Leaving& one : left) leaving_.append() = std::move(one);
 }
 
 void Dispatcher::dispatch(const Slot& present) {

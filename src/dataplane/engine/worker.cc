@@ -1,11 +1,9 @@
 #include "dataplane/engine/worker.hh"
 
 #include <algorithm>
-#include <fstream>
 #include <thread>
 
 #include "dataplane/peers/peer_lookahead.hh"
-#include "dataplane/peers/probe.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -154,10 +152,6 @@ bool Worker::has_moved_in(RunTime start) {
 }
 
 void Worker::finish() {
-  if (probe::kBacklogs != nullptr) {
-    std::ofstream{probe::kBacklogs + std::to_string(index_of(setup_.host) * 100 + number_)}.write(
-        reinterpret_cast<const char*>(backlogs_.data()), std::ssize(backlogs_) * 4);
-  }
   buckets_.count_all();
   forwarder_.finish();
   if (cells_) cells_->finish();
@@ -266,22 +260,6 @@ void Worker::flush() {
 
 void Worker::report(RunTime now) {
   if (now.time_since_epoch() % std::chrono::milliseconds{1} != Nanos{0}) return;
-  if (const auto ms = static_cast<uint32_t>(to_ns(now) / 1'000'000); probe::kBacklogs != nullptr && ms % 5 == 0) {
-    const Slot& slot = *epoch_->slot;
-    const auto note = [&](NodeId from, NodeId to, TickTime busy_until) {
-      if (busy_until < now + std::chrono::microseconds{250}) return;
-      const auto us = static_cast<uint32_t>((from_ticks(busy_until) - now).count() / 1000);
-      backlogs_.insert(backlogs_.end(), {ms, index_of(from), index_of(to), us});
-    };
-    for (uint32_t at = 0; at < slot.links.size(); ++at) {
-      const Link& link = slot.links[at];
-      if (buckets_.runs(slot, setup_.network.is_satellite(link.from) ? link.from : link.to))
-        note(link.from, link.to, buckets_.link(at).queue.busy_until);
-    }
-    for (uint32_t at = 0; at < setup_.network.satellites(); ++at) {
-      if (buckets_.runs(slot, NodeId{at})) note(NodeId{at}, NodeId{at}, buckets_.routers()[at].busy_until);
-    }
-  }
   // Once traffic has stopped, is_drained() relies on the totals being as new as the progress.
   const bool must_publish = now >= births_.stop_time();
   fates_.awaits_births = must_publish && !desk_ && long_waits_.has_births();

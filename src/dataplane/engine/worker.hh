@@ -106,7 +106,6 @@ class Worker final : public Task {
 
   DrainingLinks draining_{setup_.network};
   Nanos draining_lookahead_{};
-  std::vector<uint32_t> backlogs_;
   uint64_t releases_ = 0;       // As of the last whole millisecond.
   std::optional<RunTime> now_;  // As last read.
 };

@@ -5,7 +5,6 @@
 #include "dataplane/frame/peers.hh"
 #include "dataplane/peers/peer_intake.hh"
 #include "dataplane/peers/peer_output.hh"
-#include "dataplane/peers/probe.hh"
 #include "dataplane/peers/transit.hh"
 
 namespace skein {
@@ -31,23 +30,11 @@ class Border final : public PeerPort {
 
   bool receive(HostId from, std::string_view frame) override {
     const std::lock_guard receiving{receiving_[index_of(from)]};
-    if (probe::kDelay > Nanos{0}) {
-      delayed_[index_of(from)].emplace_back(std::chrono::steady_clock::now() + probe::kDelay, frame);
-      return true;
-    }
     std::unique_lock lock{mutex_, std::defer_lock};
     return intake_.receive(from, frame, lock);
   }
 
   void caught_up(RunTime time) override {
-    for (size_t from = 0; probe::kDelay > Nanos{0} && from < watermarks_.edge_to.size(); ++from) {
-      const std::unique_lock receiving{receiving_[from], std::try_to_lock};
-      for (auto& line = delayed_[from];
-           receiving && !line.empty() && line.front().first <= std::chrono::steady_clock::now(); line.pop_front()) {
-        std::unique_lock lock{mutex_, std::defer_lock};
-        if (!intake_.receive(static_cast<HostId>(from), line.front().second, lock)) std::abort();
-      }
-    }
     const std::lock_guard lock{mutex_};
     intake_.caught_up(time);
     output_.keep_up();
@@ -112,7 +99,6 @@ class Border final : public PeerPort {
   Transit& transit_;
   alignas(64) std::atomic<RunTime> next_look_{};
   std::array<std::mutex, kMaxHosts> receiving_;  // A frame is taken whole before its peer is lost.
-  std::array<std::deque<std::pair<std::chrono::steady_clock::time_point, std::string>>, kMaxHosts> delayed_;
   BriefMutex mutex_;  // For what peers share. Packets are encoded and decoded without it.
   Payloads payloads_;
   PeerIntake intake_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "dataplane/peers/probe.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -18,7 +17,7 @@ inline constexpr unsigned kFrameLanes = 3;
 // waiting peer has a watermark at least a window past this host's progress, so two hosts never wait for each
 // other.
 inline Nanos frame_step(Nanos lookahead, unsigned hosts, Nanos longest = Nanos::max()) {
-  const Nanos kLongestStep = probe::kStep;
+  constexpr Nanos kLongestStep = std::chrono::milliseconds{2};
   const Nanos wanted = std::min({lookahead * 3 / 10, kLongestStep, longest});
   return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
 }

@@ -3,7 +3,6 @@
 #include "base/host_timeout.hh"
 #include "dataplane/frame/entry_point.hh"
 #include "dataplane/peers/peer_lookahead.hh"
-#include "dataplane/peers/probe.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -122,7 +121,7 @@ void PeerIntake::slip(const Peer& peer, Entering& batch) {
 
 // A parked packet takes a third of the room while it is packed, and none in a worker's cache.
 bool PeerIntake::try_to_deal(Entering& batch) {
-  const Nanos kUnpackAhead = probe::kUnpack;
+  constexpr Nanos kUnpackAhead = std::chrono::milliseconds{6};
   if (slack_ > Nanos{0} && batch.packets.earliest() > watermarks_.posted.least() + kUnpackAhead) return false;
   const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
   if (slot == nullptr) return false;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/peers/handoff.hh"
-#include "dataplane/peers/probe.hh"
+#include "dataplane/scheduler/parking.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -50,10 +50,9 @@ RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
 // For the packets that are due at `earliest` or later.
 RunTime PeerLookahead::after_parking(RunTime earliest) const {
   if (slack_ == Nanos{0}) return earliest;
-  if (probe::kTaper == Nanos{0}) return earliest + slack_;
   const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::slot_end);
   if (epoch == epochs_.end()) return earliest;
-  return round_to_window(earliest) + probe::parking_at(earliest, epoch->slot_start, epoch->slot_end, slack_);
+  return round_to_window(earliest) + parking_at(earliest, epoch->slot_start, epoch->slot_end, slack_);
 }
 
 bool PeerLookahead::measure_next_epoch() {
