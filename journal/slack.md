@@ -1,0 +1,52 @@
+# Slack
+
+**Problem.** Hosts wait for each other by the shortest link that is cut, which is a few milliseconds. A crude probe that parked every crossing for 20 ms had doubled what eight machines carry offline. It handed no queues on, moved no planes, and drew a parked packet's size again.
+
+## The design
+
+| choice | why | what lost |
+|---|---|---|
+| The sender parks, by one function of the packet's window | That function never falls, so it turns each old watermark into a new one, and all the old arguments hold | Parking at the receiver, which was only thought through. It cannot tell a watermark's handoffs from its packets |
+| It tapers to nothing at slots' ends, by 3 µs a window | No packet is parked into other routes or another cut, so handoffs, uplinks and moves needed no change | No taper: below |
+| A packet carries its parked time, in whole microseconds | Its birth decides its size, its split and its losses | Shifting the birth, as the probe did. That keeps crossings at 16 bytes, where they now take 32 in a host and about 2 more in a frame. The cost is not measured |
+| Planes move only as a planned slot starts | A slot with no warning has no taper. So live changes and controllers are refused, and a host's loss stops the run | |
+| Cuts go in the log of changes, and so into the result's scenario | A replay or a rerun needs nothing else | |
+| A batch stays packed until 6 ms before its first packet | Taken from the probe, and not measured by itself | |
+
+## With and without the taper
+
+Eight local hosts of one worker, a fixed cut, 20 ms of slack, and every frame delayed by 1 ms. The switches are in the commit "Try slack without its taper". Cells are for seeds 1, 2 and 3.
+The **busiest** queues have a mean backlog of over 5 ms in a slot of the exact run: 7 or 8 on Halyard, and 5 or 6 on Mainsail. Their error is the mean absolute difference from that run, sampled every 5 ms, by the time since a slot's start.
+
+| Halyard at 0.25, 6 s | error in ms: 0 to 50 ms | 50 to 100 | 100 to 200 | loss less the exact, points | M packets/s |
+|---|---|---|---|---|---|
+| Exact; errors are of the next seed | 1.65, 1.44, 1.82 | 2.58, 1.89, 2.59 | 2.52, 2.17, 2.28 | | 1.8, 3.7, 3.2 |
+| **Tapered** | 0.57, 0.72, 0.63 | 0.61, 0.69, 0.66 | 0.65, 0.63, 0.72 | 0.0011, 0.0006, 0.0003 | 4.2, 2.9, 3.5 |
+| No taper | 1.59, 1.47, 1.62 | 0.95, 1.44, 1.13 | 1.01, 1.71, 1.44 | 0.0034, 0.0045, 0.0007 | 3.0, 3.2, 3.0 |
+
+| Mainsail at 0.02, 7 s; errors from 5 s | 0 to 50 ms | 50 to 100 | 100 to 200 | loss | M packets/s |
+|---|---|---|---|---|---|
+| Exact; errors are of the next seed | 4.38, 4.29, 1.31 | 3.51, 2.81, 1.47 | 4.02, 2.74, 0.98 | | 2.6, 2.5, 3.5 |
+| **Tapered** | 0.30, 0.32, 0.28 | 0.46, 0.23, 0.36 | 0.34, 0.33, 0.37 | -0.0009, -0.0003, -0.0005 | 3.0, 3.0, 3.9 |
+| No taper | 0.77, 0.92, 0.87 | 0.47, 0.36, 0.49 | 0.51, 0.59, 0.63 | 0.0004, 0.0004, -0.0002 | 3.3, 4.3, 4.3 |
+
+**The speeds show little.** The hosts had eight of 32 cores, on a machine with a load average of 80 to 100 from other work. Nothing has been timed on a quiet machine, or between machines.
+
+The taper was chosen because its error just after a slot's start is under half, and because it keeps the engine simple. No taper was nearer to the aim than the probe had suggested, and was the faster on Mainsail with every seed. That deserves a quiet timing.
+
+## Where the taper is wrong
+
+Parked time must be given back, so before a slot's end each crossing speeds traffic up by 2.4%. The benchmarks hide that, since few of their links are just under full. An independent check on rings of equal links, with four hosts, found it:
+
+| case | exact | with slack |
+|---|---|---|
+| Slots of 2 s, 20 ms of slack, 98% load: mean delay | 72.6 ms | 87.1 |
+| The same with a queue of 5 ms: loss | 0.01% | 1.99% |
+| Slots of 15 s, no overload: mean delay and loss | 72.5 ms, 0% | 73.6 ms, 0% at 20 ms; 85.6 ms, 1.09% at 100 |
+| Traffic stops at 1 s, and its receivers lose everything from 1.1 s: loss | 0% | 14% |
+
+The last is parking itself. The others are not fixed. Limiting slack to a 330th of a slot would bound them, and leave Halyard 4.5 ms. With no taper there should be no such squeeze.
+
+## Not done
+
+Longer steps between frames, a short form for parked crossings, a cut by traffic, and real packets.
