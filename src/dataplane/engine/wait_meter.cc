@@ -37,8 +37,11 @@ RunTime WaitMeter::turn(RunTime now) {
   cursor_.move_to(progress);
   const Nanos lag = setup_.is_offline() ? Nanos{0} : now - progress;
   present_.span += span;
-  if (feed_ != nullptr && !setup_.is_offline() && !setup_.clock->is_skipping())
-    present_.lead_left = std::min(present_.lead_left, feed_->written_until() - now);
+  if (feed_ != nullptr && !setup_.is_offline() && !setup_.clock->is_skipping()) {
+    // A front that is behind holds the background back, and that uses up no lead.
+    const RunTime fed = feed_->written_until();
+    present_.lead_left = std::min(present_.lead_left, fed - (fed > progress ? progress : now));
+  }
   if (lag > kLateAfter) present_.behind += span;
   auto fault = EffortMeter::Fault::kNotOwn;
   if (setup_.is_offline() || lag > kLateAfter / 2) {

@@ -142,9 +142,11 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
   const unsigned most_threads = std::max(cores > reserved ? cores - reserved : 0, at_least);
+  // A front's one worker cannot be helped, so it is spared the edge sooner.
+  const bool has_lead = network.scenario().background.has_lead();
   const bool keeps_task_core = has_edge && !request.has_network && !network.scenario().apps.empty() &&
-                               most_threads >= kThreadsWorthATaskCore;
-  const unsigned front_threads = network.scenario().background.has_lead() ? 1 : 0;
+                               most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
+  const unsigned front_threads = has_lead ? 1 : 0;
   plan.most_workers = std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
