@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <utility>
 
 #include "model/topology/link_rates.hh"
@@ -30,8 +29,8 @@ bool may_hold(std::chrono::duration<double> backlog, const Offer& offer, double 
 
 // Clears the candidates that no sampled flow brings packets to from a hot bucket, even by way of other
 // candidates. With the passages reversed, those from which none takes packets to one.
-void keep_reached(const auto& passages, size_t samples, const std::vector<uint8_t>& is_hot,
-                  std::vector<uint8_t>& is_candidate) {
+void keep_reached(std::span<const BucketForecast::Passage> passages, size_t samples,
+                  const std::vector<uint8_t>& is_hot, std::vector<uint8_t>& is_candidate) {
   std::vector<uint8_t> is_reached = is_hot;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     std::vector<uint8_t> has_passed_one(samples);
@@ -151,7 +150,8 @@ void HotChooser::mark_off_paths(const Epoch& epoch, Marks& is_hot) const {
       if (hot_until_[bucket] > epoch.start) is_copied_at[bucket] = 1;
     }
     keep_reached(forecast_.passages(), forecast_.samples(), is_copied_at, is_busy);
-    keep_reached(forecast_.passages() | std::views::reverse, forecast_.samples(), is_hot, is_busy);
+    const std::vector backwards(forecast_.passages().rbegin(), forecast_.passages().rend());
+    keep_reached(backwards, forecast_.samples(), is_hot, is_busy);
   }
   for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) is_hot[bucket] |= is_busy[bucket];
 }
