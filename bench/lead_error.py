@@ -114,7 +114,11 @@ def compare(case: Case, arguments: argparse.Namespace) -> tuple[str, bool]:
     """Returns its rows, and whether a run was valid but wrong."""
     pairs = sorted({tuple(sorted(packet[1:3])) for packet in case.packets})
     learnt = {"lead": arguments.lead, **({"hot": arguments.hot} if arguments.hot else {})}
-    ways = {"shifted": {}, "listed": {**learnt, "pairs": [list(pair) for pair in pairs]}, "learnt": learnt}
+    ways: dict[str, Settings] = {
+        "shifted": {},
+        "listed": {**learnt, "pairs": [list(pair) for pair in pairs]},
+        "learnt": learnt,
+    }
     text, is_wrong = "", False
     with tempfile.TemporaryDirectory() as folder:
         table = write_table(case.packets, Path(folder, "table.csv"))

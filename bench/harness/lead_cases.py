@@ -81,7 +81,8 @@ def ring_packets(ring: Ring, mbps: float, span: range, seed: int, in_bursts: boo
 
 def stand_ins(settings: Settings, span: range, seed: int, download_mbps: float) -> list[Packet]:
     """For a benchmark's applications: calls and pings at their own pace, and paced downloads."""
-    draws, packets = random.Random(seed), []
+    draws = random.Random(seed)
+    packets: list[Packet] = []
 
     def pace(sender: str, to: str, size: int, every: int) -> None:
         times = range(span.start + draws.randrange(every), span.stop, every)
