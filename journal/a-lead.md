@@ -77,9 +77,23 @@ Halyard at scale 1, offline for 4 s on one worker, with 104,000 real packets and
 
 So feeding the front costs the workers about 8%. Looking up where a copy may end is a quarter of the front's time, and has no prefetch yet.
 
-With no lead, Halyard's digest is that of 0.5.1. One second of it took 12.3, 13.1 and 12.9 s of the processor before, and 12.6, 13.3 and 13.5 s with the front's code, side by side on that busy machine. That is 3%, and within the spread of either. No real-time rate was measured.
+With no lead, Halyard's digest is that of 0.5.1. One second of it took 12.3, 13.1 and 12.9 s of the processor before, and 12.6, 13.3 and 13.5 s with the front's code, side by side on that busy machine. That is 3%, and within the spread of either.
 
-In real time, a test stops every worker for 0.5 s. With a lead of 2 s no real packet is 100 ms late. With one of 50 ms the run is `late`, says that the lead was used up, and still equals its replay.
+## In real time
+
+Halyard with its applications ran for 8 s on seven cores, in turns, on a machine with a load of 30 to 85. Its traffic was lowered and its links kept their rates. These are every attempt, and too few and too noisy to give a rate.
+
+| traffic | no lead: verdicts; late real packets of about 210,000 | a lead of 1 s |
+|---|---|---|
+| 0.15 | `usable`; 26 | `late` twice, only because the download's pair was not listed, and 7% of it was rough |
+| 0.35, with that pair listed | `late`, `usable`; 1,188 and 71 | `valid`, `late`; 168 and 405. The lead never fell under 977 ms |
+| 0.5, likewise | `late` twice; 498 and 3,866 | `late` twice; 1,957 and 384. The first used up its lead |
+
+So a lead has not been shown to carry more. The front's thread was a third busy, and what was late while the lead lasted came from the front's own bursts or stalls.
+
+**What failed.** The first try used `--scale 0.15`, which slows shared links to 33 Mbit/s. One thread had both the front and the edge, was 100% busy, and 82% of the real packets were late, against 0.3% or less with no lead. The guess is that nearly every bucket on a path was hot. The verdict blamed the lead, because a front that is behind holds the background back. The lead that is left is now counted from the front, and from four threads on the edge has one of its own. That case was not run again. Nothing yet bounds the front's work.
+
+A test stops every worker for 0.5 s. With a lead of 2 s no real packet is 100 ms late. With one of 50 ms the run is `late`, says that the lead was used up, and still equals its replay.
 
 ## Not built
 
