@@ -91,7 +91,7 @@ Halyard with its applications ran for 8 s on seven cores, in turns, on a machine
 
 So a lead has not been shown to carry more. The front's thread was a third busy, and what was late while the lead lasted came from the front's own bursts or stalls.
 
-**What failed.** The first try used `--scale 0.15`, which slows shared links to 33 Mbit/s. One thread had both the front and the edge, was 100% busy, and 82% of the real packets were late, against 0.3% or less with no lead. The guess is that nearly every bucket on a path was hot. The verdict blamed the lead, because a front that is behind holds the background back. The lead that is left is now counted from the front, and from four threads on the edge has one of its own. That case was not run again. Nothing yet bounds the front's work.
+**What failed.** The first try used `--scale 0.15`, which slows shared links to 33 Mbit/s. One thread had both the front and the edge, was 100% busy, and 82% of the real packets were late, against 0.3% or less with no lead. The guess is that nearly every bucket on a path was hot. The verdict blamed the lead, because a front that is behind holds the background back. The lead that is left is now counted from the front, and from four threads on the edge has one of its own. That case still has 51% of its real packets late. Nothing yet bounds the work of the front, so with slow links a lead can be far worse than none.
 
 A test stops every worker for 0.5 s. With a lead of 2 s no real packet is 100 ms late. With one of 50 ms the run is `late`, says that the lead was used up, and still equals its replay.
 
