@@ -9,7 +9,7 @@ namespace skein {
 
 // The second engine of a run with a lead. Its one worker runs every router, for the real packets and the
 // background that they meet. It has the clock and the edge, and threads of its own, which take no lock that
-// the background's do. See dataplane/front/README.md.
+// the background's do. See src/dataplane/front/README.md.
 struct Front {
   struct Thread final : Groundwork {
     Thread(Front& all, unsigned number)

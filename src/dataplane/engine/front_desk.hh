@@ -12,7 +12,7 @@
 namespace skein {
 
 // What the front's worker does that no other does: it takes the feed in place of births, and allows for the
-// background that it does not have at cold buckets. dataplane/front/README.md has the rules.
+// background that it does not have at cold buckets. src/dataplane/front/README.md has the rules.
 class FrontDesk {
  public:
   struct Parts {
