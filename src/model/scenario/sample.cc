@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 #include <set>
+#include <span>
 
 #include "base/errors.hh"
 #include "model/scenario/queue_horizon.hh"
@@ -66,6 +68,36 @@ void mark_sampled_entries(Scenario& scenario) {
       has_grown = true;
     }
   }
+}
+
+// One event may give a bucket its queue, and another its rate. These are the first kind again, each with the
+// least rate that any event gives that bucket, and with the least share. A gateway's links count as one.
+std::vector<Event> queues_at_least_rates(std::span<const Event> events,
+                                         std::span<const std::string> gateways) {
+  const auto bucket_of = [&](const Event& event) {
+    const auto gateway = std::ranges::find_if(
+        event.names, [&](const std::string& name) { return std::ranges::binary_search(gateways, name); });
+    return gateway != event.names.end() ? std::set{*gateway}
+                                        : std::set(event.names.begin(), event.names.end());
+  };
+  auto planned =
+      events | std::views::filter([](const Event& one) { return !one.names.empty() && !one.is_change(); });
+  std::vector<Event> combined;
+  for (const auto setting : {&Event::rate_bps, &Event::share}) {
+    std::map<std::set<std::string>, double> least;
+    for (const Event& event : planned) {
+      if (const std::optional<double> value = event.*setting) {
+        double& so_far = least.try_emplace(bucket_of(event), *value).first->second;
+        so_far = std::min(so_far, *value);
+      }
+    }
+    for (const Event& event : planned) {
+      const auto found = event.queue ? least.find(bucket_of(event)) : least.end();
+      if (found != least.end())
+        combined.emplace_back(Event{.names = event.names, .queue = event.queue}).*setting = found->second;
+    }
+  }
+  return combined;
 }
 
 }  // namespace
@@ -165,6 +197,7 @@ LumpRules::LumpRules(const Scenario& scenario)
     isl_.bucket.rate_bps = std::min(isl_.bucket.rate_bps, listed_bps);  // An event may take a share of it.
   }
   for (const Event& event : scenario.events) include(event, least_);
+  for (const Event& event : queues_at_least_rates(scenario.events, gateways_)) include(event, least_);
 }
 
 void LumpRules::include(const Shared& shared, LeastSample& least) const {

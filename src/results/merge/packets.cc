@@ -100,7 +100,7 @@ bool is_late(const Ending& packet, const Ending* exact) {
 void count(Window& window, const RunHeader& header, const Ending& packet, const Ending* exact) {
   PacketTally& tally = window.tally;
   tally.fates.add(packet.fate);
-  tally.notes.add(packet);
+  tally.notes.add(header, packet);
   if (packet.detail == Detail::kEmulator) ++tally.emulator_drops;
   if (packet.detail == Detail::kUnconfirmed) ++tally.unconfirmed;
   if (is_endpoint(header, packet.entry.from))

@@ -23,6 +23,11 @@ nlohmann::ordered_json json_of(const PairFigures& pair) {
           {"mean_wait_ns", json_of(pair.mean(pair.wait))}};
 }
 
+nlohmann::ordered_json json_of(const SyntheticFigures& figures) {
+  return {
+      {"offered", figures.offered}, {"lost", figures.lost}, {"mean_delay_ns", json_of(figures.mean_delay)}};
+}
+
 std::string in_ms(std::optional<Nanos> span) {
   return span ? fmt::format("{:.3f}", 1e3 * to_seconds(*span)) : "-";
 }
@@ -56,7 +61,10 @@ bool ExactComparison::Pair::agrees() const {
 
 ExactComparison::ExactComparison(const Recording& recording, const std::filesystem::path& exact_folder,
                                  bool strict)
-    : header_(recording.header), run_(recording.facts), strict_(strict) {
+    : header_(recording.header),
+      run_(recording.facts),
+      exact_synthetic_(RunFacts{exact_folder}.synthetic),
+      strict_(strict) {
   recording.read_beside(exact_folder, [&](const Ending& recorded, const Ending& exact) {
     const Entry& entry = recorded.entry;
     if (!run_.can_judge(recorded, exact) || !is_endpoint(header_, entry.from) ||
@@ -71,6 +79,26 @@ ExactComparison::ExactComparison(const Recording& recording, const std::filesyst
 size_t ExactComparison::differing() const {
   return static_cast<size_t>(
       std::ranges::count_if(pairs_, [](const auto& each) { return !each.second.agrees(); }));
+}
+
+// Totals cannot be cut at the time of a disturbance.
+bool ExactComparison::has_synthetic() const {
+  return run_.disturbed == kNever && run_.synthetic.offered > 0 && exact_synthetic_.offered > 0;
+}
+
+bool ExactComparison::synthetic_agrees() const {
+  const SyntheticFigures &run = run_.synthetic, &exact = exact_synthetic_;
+  if (run.mean_delay && exact.mean_delay &&
+      std::chrono::abs(*run.mean_delay - *exact.mean_delay) > kMostDelayOff)
+    return false;
+  const auto expected = static_cast<uint64_t>(exact.loss() * static_cast<double>(run.offered));
+  return std::abs(run.loss() - exact.loss()) <= kMostLossOff ||
+         is_loss_within_sampling_error(run.offered, run.lost, expected);
+}
+
+std::optional<bool> ExactComparison::agrees() const {
+  if (!pairs_.empty()) return differing() == 0;
+  return has_synthetic() ? std::optional{synthetic_agrees()} : std::nullopt;
 }
 
 ExactComparison::Errors ExactComparison::errors() const {
@@ -90,7 +118,8 @@ ExactComparison::Errors ExactComparison::errors() const {
 }
 
 int ExactComparison::exit_status() const {
-  return replay_status(run_.verdict, {.has_judged = !pairs_.empty(), .differs = differing() > 0}, strict_);
+  return replay_status(run_.verdict, {.has_judged = agrees().has_value(), .differs = agrees() == false},
+                       strict_);
 }
 
 std::string_view ExactComparison::outcome() const { return replay_outcome(run_.verdict, exit_status()); }
@@ -101,8 +130,16 @@ std::string ExactComparison::text() const {
   if (run_.disturbed != kNever)
     text += fmt::format("only up to {:.3f} s, when it was cut short or disturbed\n",
                         to_seconds(run_.disturbed.time_since_epoch()));
-  if (pairs_.empty())
-    return text + fmt::format("{}: no pair of endpoints has a packet to compare\n", outcome());
+  if (has_synthetic()) {
+    text += fmt::format(
+        "synthetic packets: {:.2f}% lost, and {:.2f}% in the exact model; mean delay {} and {} ms\n",
+        100 * run_.synthetic.loss(), 100 * exact_synthetic_.loss(), in_ms(run_.synthetic.mean_delay),
+        in_ms(exact_synthetic_.mean_delay));
+  }
+  if (pairs_.empty()) {
+    return text + fmt::format("{}: no pair of endpoints has a packet to compare{}\n", outcome(),
+                              has_synthetic() ? ", so the synthetic ones were judged" : "");
+  }
 
   const auto name_of_pair = [&](const NodePair& ends) {
     return fmt::format("{} > {}", node_name(header_, ends.first), node_name(header_, ends.second));
@@ -141,12 +178,18 @@ std::string ExactComparison::json() const {
   Json json = {{"run", run_.run},
                {"verdict", name_of(run_.verdict)},
                {"outcome", outcome()},
-               {"agrees", if_judged(differing() == 0)},
+               {"agrees", agrees() ? Json(*agrees()) : Json()},
                {"reasons", run_.reasons},
                {"judged_until_ns", run_.disturbed == kNever ? Json() : Json(to_ns(run_.disturbed))},
                {"mean_off", if_judged({{"delay_ns", off.mean_delay.count()}, {"loss", off.mean_loss}})},
                {"worst_off", if_judged({{"delay_ns", off.worst_delay.count()}, {"loss", off.worst_loss}})},
+               {"synthetic", nullptr},
                {"pairs", Json::array()}};
+  if (has_synthetic()) {
+    json["synthetic"] = {{"run", json_of(run_.synthetic)},
+                         {"exact", json_of(exact_synthetic_)},
+                         {"agrees", synthetic_agrees()}};
+  }
   for (const auto& [ends, pair] : pairs_) {
     json["pairs"].push_back({{"from", node_name(header_, ends.first)},
                              {"to", node_name(header_, ends.second)},

@@ -22,7 +22,8 @@ struct PairFigures {
 };
 
 // A run beside the same real packets in the whole, exact model. Other synthetic packets meet them there, so
-// it compares each pair's means, and not single packets.
+// it compares each pair's means, and not single packets. If there is no pair, as under slack, the synthetic
+// packets are judged in their place.
 class ExactComparison {
  public:
   static constexpr Nanos kMostDelayOff = std::chrono::microseconds{500};
@@ -52,10 +53,15 @@ class ExactComparison {
 
   Errors errors() const;
   size_t differing() const;
+  bool has_synthetic() const;
+  bool synthetic_agrees() const;
+  // Nothing if there is nothing to judge.
+  std::optional<bool> agrees() const;
   std::string_view outcome() const;
 
   const RunHeader& header_;
   RunFacts run_;
+  SyntheticFigures exact_synthetic_;
   bool strict_;
   std::map<NodePair, Pair> pairs_;  // Of endpoints, with the packets that can be judged.
 };

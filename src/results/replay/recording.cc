@@ -63,7 +63,12 @@ RunFacts::RunFacts(const fs::path& folder) try {
   in_order = exact || (summary.at("part_format") > 3 && summary.at("releases").at("out_of_order") == 0 &&
                        summary.at("real").at("slipped") == 0);
   real_packets = summary.at("real").at("offered");
-  digest = summary.at("synthetic").at("digest");
+  const auto& counts = summary.at("synthetic");
+  synthetic.offered = counts.at("offered");
+  synthetic.lost = synthetic.offered - counts.at("delivered").get<uint64_t>();
+  if (const auto& delay = counts.at("mean_delay_ns"); !delay.is_null() && synthetic.lost < synthetic.offered)
+    synthetic.mean_delay = Nanos{delay.get<int64_t>()};
+  digest = counts.at("digest");
   end = run_time(summary.at("time_ns").get<int64_t>());
   if (const auto& stopped = summary.at("stopped"); !stopped.is_null())
     stop = run_time(stopped.at("time_ns").get<int64_t>());

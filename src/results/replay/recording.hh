@@ -11,6 +11,13 @@
 
 namespace skein {
 
+struct SyntheticFigures {
+  double loss() const { return static_cast<double>(lost) / static_cast<double>(offered); }
+
+  uint64_t offered = 0, lost = 0;
+  std::optional<Nanos> mean_delay;
+};
+
 // What a replay needs of a summary.json.
 struct RunFacts {
   // Throws InputError if the folder is no result, or one that cannot be replayed.
@@ -27,6 +34,7 @@ struct RunFacts {
   bool is_offline = false, exact = false;
   bool in_order = false;  // So it was exact until it was disturbed.
   uint64_t real_packets = 0;
+  SyntheticFigures synthetic;
   std::string digest;
   RunTime end{};          // Of its records.
   RunTime stop = kNever;  // When synthetic traffic was cut short.

@@ -294,6 +294,9 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     summary.packet_notes = evidence->packets.notes.summarise(header);
     if (const auto warning = evidence->packets.notes.trace_warning(header))
       summary.warnings.push_back(*warning);
+    if (const auto warning = evidence->packets.notes.background_warning(header.background);
+        warning && summary.totals.synthetic.offered > 0)
+      summary.warnings.push_back(*warning);
     warn_of_platforms(summary, evidence->packets.notes.has_tcp());
   }
   for (const HostFacts& host : hosts) {
