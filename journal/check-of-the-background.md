@@ -43,6 +43,7 @@ One more, whose pair passes five full satellites, waited 102.4 ms for 97.6, with
 | Loss of traffic that stops 100 ms before its receivers' outage | 0% | 14% | 19% |
 
 Before a slot ends, the taper speeds traffic up by 2.4% at each crossing. What left one full link then overfills the next. And a parked packet meets an event late.
+Neither is mended. A slot of under 333 times the slack gets a warning; a refusal would rule out Halyard's slots of 1.5 s.
 
 Such a run has no real packets, so `replay --exact` judged nothing. It now compares the synthetic loss and mean delay, and judges those when there is no pair.
 

@@ -56,6 +56,14 @@ void check_slack(Reading& reading) {
             "would park packets past [[changes]], unlike [[events]]");
   refuse_if(reading.top.has("on_host_loss") && !scenario.stop_on_host_loss,
             R"(stops a run that loses a host, and on_host_loss is "continue")");
+  // The taper before a slot's end is then over an eighth of it: journal/check-of-the-background.md.
+  constexpr double kSlacksInSlot = 333;
+  if (kSlacksInSlot * to_seconds(scenario.background.slack) * scenario.time.dilation >
+      to_seconds(scenario.handover.slot)) {
+    reading.warn(
+        "background.slack: in slots this short, parking can add about the slack to the mean delay along full "
+        "links, and points to their loss; `skein replay RUN --exact` measures that");
+  }
   scenario.stop_on_host_loss = true;
   reading.top.resolve("on_host_loss", toml_string("stop"));
 }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <map>
-#include <ranges>
 #include <set>
 #include <span>
 
@@ -80,19 +79,18 @@ std::vector<Event> queues_at_least_rates(std::span<const Event> events,
     return gateway != event.names.end() ? std::set{*gateway}
                                         : std::set(event.names.begin(), event.names.end());
   };
-  auto planned =
-      events | std::views::filter([](const Event& one) { return !one.names.empty() && !one.is_change(); });
+  const auto is_planned = [](const Event& one) { return !one.names.empty() && !one.is_change(); };
   std::vector<Event> combined;
   for (const auto setting : {&Event::rate_bps, &Event::share}) {
     std::map<std::set<std::string>, double> least;
-    for (const Event& event : planned) {
-      if (const std::optional<double> value = event.*setting) {
+    for (const Event& event : events) {
+      if (const std::optional<double> value = event.*setting; value && is_planned(event)) {
         double& so_far = least.try_emplace(bucket_of(event), *value).first->second;
         so_far = std::min(so_far, *value);
       }
     }
-    for (const Event& event : planned) {
-      const auto found = event.queue ? least.find(bucket_of(event)) : least.end();
+    for (const Event& event : events) {
+      const auto found = event.queue && is_planned(event) ? least.find(bucket_of(event)) : least.end();
       if (found != least.end())
         combined.emplace_back(Event{.names = event.names, .queue = event.queue}).*setting = found->second;
     }
