@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "model/scenario/changes.hh"
 #include "model/scenario/limits.hh"
 
 namespace skein {
