@@ -83,6 +83,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Terminals' links in batches, and a packet's end](terminals-links.md) | Jitter, loss, geometry and delivery in vectors, and why held outages were late |
 | [No new hop engine](no-new-hop-engine.md) | Four designs that lost, and what is left in work that is done once a packet |
 | [A lead, and a front for the real packets](a-lead.md) | Ten kinds of front, what was built, its error and its cost |
+| [Choosing hot buckets](hot-buckets.md) | Seven rules, their errors and their cost, and three seeds against the exact model |
 
 ## Endpoints and applications
 
@@ -98,6 +99,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [An endpoint's eth0, as applications may change it](endpoint-interface.md) | Offloads, MTU changes, and an interface that is taken down |
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
+| [Eight downloads on four cores](downloads-on-four-cores.md) | The roofline of a real packet. Steering halves its cost, and threads follow the measured load |
 | [Threads and interrupts for real packets](threads-for-real-packets.md) | The plan starved the edge. Why Mainsail at 0.1 does not fit 16 slow cores |
 | [A core for the builder](a-core-for-the-builder.md) | Applications starved it, and the hypervisor got the blame |
 | [Toward a million real packets a second](a-million-real-packets.md) | Reading until the ring is empty, ticks, netlink, and a crew that grows with the load |

@@ -6,6 +6,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
+- [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
+- [Slack's taper overfills nearly full links](slacks-taper-overfills-links.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 
 ## Limits of the design

@@ -18,4 +18,6 @@ Eight terminals of 200 Mbit/s that only ping were then steered too. Their p99 er
 **Fix.** The edge has a thread for each 200 Mbit/s, and those that the real load does not need sleep. If it could need more than the host has, or than four, it is steered. [The design](../downloads-on-four-cores.md) has the figures.
 A first version gave 64 downloads of 15 Mbit/s four unsteered threads. They carried twice as much, and were still `late`. They are now steered, and their verdict has not been timed since.
 
+**Checked** afterwards with the old open test's load, 64 downloads of 15 Mbit/s on 16 cores of a quiet EPYC guest, in turns. 60c2cf0a was `late` six times, with 85 to 96% of its packets late. 220b3909 was `valid` six times, with 0 to 30 late of 271,000.
+
 **Test.** `ThreadPlan.SlowLinksAreSteeredOrHaveThreadsEnough` and `TaskCrew.SpareThreadsSleepUntilTheirWorkComes`. The verdict needs a quiet machine, so `bench/downloads.py --flows 64` with `--set` for the rates measures that.

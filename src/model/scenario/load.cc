@@ -94,7 +94,8 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
   }
   std::vector<std::string> sets = overrides.sets;
-  for (const auto& [key, value] : overrides.background) sets.push_back("background." + key + "=" + value);
+  for (const auto& [key, value] : overrides.background)
+    sets.push_back(fmt::format("background.{}={}", key, value));
   UsesOfVariables uses;
   toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), sets, overrides.varied,
                                    overrides.arm, &uses);

@@ -149,6 +149,8 @@ class Inquiry {
                                   all.busiest_load * share_of(all.span, all.time.time_since_epoch())});
     constexpr double kEasyLoad = 0.3, kBearableLoad = 0.7;
     const double present = header_.background.sample;
+    if (header_.background.has_lead())
+      return how + " Add cores, or try a sample in place of the lead.";  // The two are refused together.
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
                              std::max(header_.least_sample, present * kEasyLoad / need));

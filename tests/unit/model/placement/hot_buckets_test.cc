@@ -20,8 +20,9 @@ class HotRing {
       : network_(parse(world(endpoints_rate), more)) {}
 
   // The satellites whose links to the next are hot in the next epoch.
-  Links next(std::vector<std::pair<const char*, const char*>> learnt = {}) {
+  Links next(const std::vector<std::pair<const char*, const char*>>& learnt = {}) {
     std::vector<TalkingPair> pairs;
+    pairs.reserve(learnt.size());
     for (const auto& [from, to] : learnt) pairs.push_back({node(network_, from), node(network_, to)});
     builder_.build_next(epoch_);
     last = chooser_.choose(epoch_, pairs);
