@@ -238,6 +238,8 @@ void Applications::place(LaunchSpec& spec, EndpointId endpoint, const std::strin
   if (const NodeId carrier = setup_.network.carrier_of(setup_.network.endpoint_node(endpoint));
       carrier != kNoNode)
     set_variable(spec.environment, "SKEIN_SATELLITE", setup_.network.name(carrier));
+  if (const std::optional<uint32_t> index = scenario.endpoints[index_of(endpoint)].index)
+    set_variable(spec.environment, "SKEIN_INDEX", std::to_string(*index));
   set_variable(spec.environment, "SKEIN_OUT", (shown_folder_ / out_name).string());
   set_variable(spec.environment, "SKEIN_API", fmt::format("http://127.0.0.1:{}", kServicePort));
 }

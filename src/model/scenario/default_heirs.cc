@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/trace_file.hh"
@@ -57,7 +58,7 @@ std::map<std::string_view, std::vector<Heir>> heirs_in(const Reading& reading, c
     heirs["endpoint"].push_back({{endpoint}});
     if (has("links")) heirs.try_emplace("terminal");  // Ground links look like heirs, and are none.
     if (std::ranges::none_of(Words{"gateway", "pop", "satellite", "links"}, has))
-      add_terminal(*endpoint, *endpoint, name);
+      add_terminal(*endpoint, *endpoint, has("count") ? name_in_count(name, 0) : name);
     for (const toml::table* link : tables_under(*endpoint, "links")) {
       if (!(*link)["ground"].value_or(false))
         add_terminal(*endpoint, *link, name + '.' + (*link)["name"].value_or(""));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.hh"
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/suggest.hh"
@@ -26,7 +27,12 @@ void read_lan(Section& section, Names& host_names, Endpoint& endpoint) {
 
 void read_notices_of(Reading& reading, Section& section, uint32_t reader) {
   std::vector<Endpoint>& endpoints = reading.scenario.endpoints;
-  for (const std::string& name : section.texts("notices_of")) {
+  std::vector<std::string> names;
+  for (const std::string& text : section.texts("notices_of")) {
+    if (names.size() > kMaxEndpoints) break;  // One is there twice, and is refused.
+    std::ranges::move(names_meant_by(reading, text), std::back_inserter(names));
+  }
+  for (const std::string& name : names) {
     const uint32_t other = reading.endpoints.require(name, section, "notices_of");
     if (endpoints[other].own_name() != name)
       section.refuse("notices_of", fmt::format("{} is a link; name its endpoint", excerpt(name)));

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/text.hh"
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/reading.hh"
@@ -32,7 +33,7 @@ class CellReader {
   Cell read() {
     cell_.name = read_name(section_, "name", NameUse::kPathPart, fmt::format("cell{}", number_));
     reading_.cells.add(cell_.name, section_.origin("name"));
-    for (const std::string& member : section_.texts("members")) add_member(member);
+    for (const std::string& member : section_.texts("members")) add_members(member);
     add_neighbours();
     if (members_ > kMaxCellMembers) {
       section_.refuse("members", fmt::format("the cell has {} terminals, past the limit of {}; use fewer",
@@ -47,12 +48,14 @@ class CellReader {
   }
 
  private:
-  void add_member(const std::string& name) {
-    const std::optional<uint32_t> endpoint = reading_.endpoints.find(name),
+  void add_members(const std::string& name) {
+    const std::vector<std::string> names = names_meant_by(reading_, name);
+    const std::optional<uint32_t> endpoint = reading_.endpoints.find(names.front()),
                                   group = reading_.groups.find(name);
     if (endpoint && group) refuse(name, "is both an endpoint and a group; rename one of them");
     if (!endpoint && !group) refuse(name, "is neither an endpoint nor a group of terminals; check its name");
-    endpoint ? add_endpoint(*endpoint) : add_group(*group);
+    if (group) return add_group(*group);
+    for (uint32_t index = 0; index < names.size(); ++index) add_endpoint(*endpoint + index);
   }
 
   void add_endpoint(uint32_t number) {

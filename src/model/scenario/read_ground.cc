@@ -2,6 +2,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/draw_keys.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_reader.hh"
@@ -151,7 +152,10 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   endpoint.name = read_name(section, "name", NameUse::kHost);
   reading.gateways.check_unused(endpoint.name, section.origin("name"));
   host_names.add(lower_case(endpoint.name), section.origin("name"));
-  reading.endpoints.add(endpoint.name, section.origin("name"));
+  if (section.has("count"))
+    section.forbid({"links"}, "count cannot repeat an endpoint with links; give each its own entry");
+  else
+    reading.endpoints.add(endpoint.name, section.origin("name"));
   if (!section.has("track"))
     section.forbid({"track_offset", "track_end"}, "this is for a track; add track, or remove it");
   if (!section.has("trace"))
@@ -235,11 +239,11 @@ void read_ground(Reading& reading) {
   }
   Names host_names{"endpoint"};  // They resolve in any letter case.
   const Words endpoint_keys = with_stack_keys(with_terminal_keys(
-      {"name",         "lat",        "lon",          "city",        "gateway",    "pop",
-       "ground_delay", "host",       "devices",      "nat",         "notices_of", "track",
-       "track_offset", "trace",      "trace_offset", "trace_holes", "trace_step", "trace_times",
-       "trace_end",    "track_end",  "notice_gaps",  "handover",    "links",      "shells",
-       "satellite",    "board_delay"}));
+      {"name",         "lat",         "lon",          "city",        "gateway",    "pop",
+       "ground_delay", "host",        "devices",      "nat",         "notices_of", "track",
+       "track_offset", "trace",       "trace_offset", "trace_holes", "trace_step", "trace_times",
+       "trace_end",    "track_end",   "notice_gaps",  "handover",    "links",      "shells",
+       "satellite",    "board_delay", "count"}));
   SatellitePatterns satellites{scenario};
   std::vector<LinkReader> link_readers;
   std::vector<Section*> endpoints;  // The entry of each.
@@ -251,12 +255,16 @@ void read_ground(Reading& reading) {
                       "only an endpoint on a satellite has this; add satellite, or remove it");
       Endpoint endpoint = read_endpoint(reading, *section, host_names);
       if (section->has("links")) link_readers.emplace_back(reading, *section, host_names, endpoint);
-      scenario.endpoints.push_back(std::move(endpoint));
+      if (section->has("count"))
+        add_counted(reading, *section, host_names, std::move(endpoint));
+      else
+        scenario.endpoints.push_back(std::move(endpoint));
     }
     endpoints.resize(scenario.endpoints.size(), section);
     if (endpoints.size() <= kMaxEndpoints) continue;
-    section->refuse("name", fmt::format("this makes {} endpoints, past the limit of {}; use fewer",
-                                        endpoints.size(), kMaxEndpoints));
+    section->refuse(section->has("count") ? "count" : "name",
+                    fmt::format("this makes {} endpoints, past the limit of {}; use fewer", endpoints.size(),
+                                kMaxEndpoints));
   }
   read_stack_settings(reading, endpoints);
   for (LinkReader& reader : link_readers) reader.add_later_links();

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/text.hh"
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/stack_settings.hh"
 #include "model/scenario/suggest.hh"
@@ -48,6 +49,8 @@ void read_on_board(Reading& reading, Section& section, Words keys, SatellitePatt
   Scenario& scenario = reading.scenario;
   for (const std::string_view own : with_stack_keys({"name", "satellite", "board_delay", "host"}))
     std::erase(keys, own);
+  section.forbid({"count"},
+                 R"(a satellite has one of each; for more, give satellite a pattern like "s/4/*")");
   section.forbid(keys, "an endpoint on a satellite has no place and no terminal; remove this, or satellite");
   const std::string name = read_name(section, "name", NameUse::kHost), origin = section.origin("name");
   const auto take_name = [&](const std::string& taken) {
@@ -88,16 +91,17 @@ NamedEndpoints read_endpoint_names(const Reading& reading, Section& section, std
         names.push_back(scenario.endpoints[fleet->first + at].name);
     } else if (is_pattern(text)) {
       for (const Endpoint& endpoint : scenario.endpoints) {
-        if (endpoint.satellite && fits_pattern(endpoint.name, text)) names.push_back(endpoint.name);
+        if ((endpoint.satellite || endpoint.index) && fits_pattern(endpoint.name, text))
+          names.push_back(endpoint.name);
       }
     } else {
-      names.push_back(text);
+      std::ranges::move(names_meant_by(reading, text), std::back_inserter(names));
     }
     if (names.size() > before) continue;
     section.refuse(
         key,
         fmt::format(
-            R"(no endpoint on a satellite has a name that fits {}; those of "cache" are named like "cache-s-4-7")",
+            R"(no endpoint on a satellite has a name that fits {}, nor one of a count; they are named like "cache-s-4-7" and "user-0")",
             excerpt(text)));
   }
   const bool is_single = texts.size() == 1 && names == texts;

@@ -220,6 +220,7 @@ struct Endpoint {
   std::vector<uint32_t> notices_of;  // Other endpoints, whose links' notices it gets too.
   std::vector<std::string> devices;  // On its LAN.
   bool has_nat = false;
+  std::optional<uint32_t> index;  // Among the `count` of its entry.
 
   // Without its link's.
   std::string own_name() const {

@@ -10,6 +10,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/counted_endpoints.hh"
 #include "model/scenario/suggest.hh"
 #include "results/report/handover_rows.hh"
 #include "results/report/loss_bursts.hh"
@@ -103,7 +104,7 @@ std::set<std::string> endpoints_of(const fs::path& folder) {
   return names;
 }
 
-// An endpoint with links stands for them all, and so does a fleet for its endpoints.
+// An endpoint with links stands for them all, and so does a fleet or a count for its endpoints.
 std::set<std::string> chosen_by(const fs::path& folder, const std::string& name,
                                 const std::set<std::string>& endpoints) {
   if (name.empty()) return endpoints;
@@ -112,6 +113,7 @@ std::set<std::string> chosen_by(const fs::path& folder, const std::string& name,
   const Scenario scenario = load_bundle(bundle_of_result(folder));
   for (const Endpoint& each : scenario.endpoints) {
     if (each.name == name + '.' + each.link.name) chosen.insert(each.name);
+    if (each.index && each.name == name_in_count(name, *each.index)) chosen.insert(each.name);
   }
   if (const auto fleet = std::ranges::find(scenario.fleets, name, &Fleet::name);
       fleet != scenario.fleets.end()) {
