@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kLongestReading = std::chrono::microseconds{100};
 constexpr uint32_t kFramesPerLookAtClock = 16;
 // Booking is a link's delay ahead of its time, and costs less in batches.
-constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
+const Nanos kTurnEvery = std::chrono::microseconds{trial("XTURN", 50)};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
 // Packets hold buffers until a stalled host has caught up. So past both of these, frames may be left to wait.
 constexpr Nanos kLongestLead = std::chrono::milliseconds{100};
@@ -56,7 +56,8 @@ RunTime Receiver::turn(RunTime now) {
   const RunTime entered = receive(now);
   const std::span<RealHandle> landing = links_.advance(entered);
   for (RealHandle& packet : landing) transmit(std::move(packet));
-  if (setup_.sandbox.is_steered()) tick_.count(landing.size(), now);
+  static const bool all = trial("XALL", 0);
+  if (all || setup_.sandbox.is_steered()) tick_.count(landing.size(), now);
   is_behind_.store(is_listening(now) && ring_.has_frame() && !is_far_ahead(), std::memory_order_relaxed);
   return kNever;
 }

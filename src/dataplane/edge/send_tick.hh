@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/time.hh"
+#include "dataplane/scheduler/trial.hh"
 
 namespace skein {
 
@@ -11,7 +12,7 @@ namespace skein {
 // kTick. A quiet one sends each packet at its own time.
 class SendTick {
  public:
-  static constexpr Nanos kTick = std::chrono::microseconds{100};
+  static inline const Nanos kTick = std::chrono::microseconds{trial("XTICK", 100)};
   static constexpr Nanos kCountFor = std::chrono::milliseconds{10};
   static constexpr size_t kBusyCount = 400;  // Four a tick. Fewer would rarely share an interrupt.
 
@@ -19,7 +20,7 @@ class SendTick {
   void count(size_t packets, RunTime now) {
     counted_ += packets;
     if (now < count_end_) return;
-    is_ticking_.store(counted_ >= kBusyCount, std::memory_order_relaxed);
+    is_ticking_.store(counted_ >= kBusyCount && kTick > std::chrono::microseconds{1}, std::memory_order_relaxed);
     counted_ = 0;
     count_end_ = now + kCountFor;
   }

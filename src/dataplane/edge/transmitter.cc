@@ -15,8 +15,7 @@ constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
                 kLongestRefusal = std::chrono::milliseconds{500};
 // How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
-constexpr Nanos kLookEvery = std::chrono::microseconds{100};
-static_assert(SendTick::kTick <= kLookEvery);
+const Nanos kLookEvery = std::chrono::microseconds{std::max(100L, trial("XTICK", 100))};
 // A search lasts 3 s if nobody answers.
 constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "dataplane/scheduler/trial.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -97,6 +98,8 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
     since = tasks_[task]->waiting_since(now);
     if (is_anothers_task_[task] != 0 && since != kNever) since += kLeftToIdle;
+    static const Nanos left = 1us * trial("XOWN", 0);
+    if (owner != setup_.number && since != kNever) since += left;
   }
 }
 
@@ -180,7 +183,8 @@ bool SchedulerThread::run_window(size_t slab, RunTime horizon) {
 // A nap leaves the core to the kernel's network stack and to applications. A thread wakes early for the tasks
 // that it ran last, and polls through their last moments.
 void SchedulerThread::rest(const Sight& sight) {
-  constexpr Nanos kWakeAhead = 20us, kBeforeTheStart = 10ms;
+  constexpr Nanos kBeforeTheStart = 10ms;
+  static const Nanos kWakeAhead = 1us * trial("XWAKE", 20);
   const RunTime now = sight.now;
   if (setup_.clock == nullptr) {
     for (Task* const task : tasks_) task->try_turn(now, setup_.number);

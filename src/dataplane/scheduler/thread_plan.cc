@@ -9,6 +9,7 @@
 #include "base/cgroup.hh"
 #include "base/errors.hh"
 #include "dataplane/scheduler/terminal_rates.hh"
+#include "dataplane/scheduler/trial.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
@@ -158,6 +159,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
   plan.io_threads = has_tasks ? std::min(spare, for_tasks) : 0;
+  plan.io_threads = trial("XIO", plan.io_threads);
   plan.support_cores = plan.builders + plan.io_threads;
 
   // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
@@ -168,11 +170,13 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
 
+  plan.nap = Nanos{1000 * trial("XNAP", plan.nap.count() / 1000)};
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
-  if (has_room) divide_cores(plan, request, has_edge, may_fill);
+  if (has_room) divide_cores(plan, request, has_edge, may_fill || trial("XFILL", 0));
   keep_builders_cores(plan, network);
   plan.steers = edge_threads > 1 && plan.may_move_to.empty();
+  plan.steers = trial("XSTEER", plan.steers);
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};
   return plan;
