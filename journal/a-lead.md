@@ -95,6 +95,19 @@ So a lead has not been shown to carry more. The front's thread was a third busy,
 
 A test stops every worker for 0.5 s. With a lead of 2 s no real packet is 100 ms late. With one of 50 ms the run is `late`, says that the lead was used up, and still equals its replay.
 
+### On a quiet machine
+
+bbf7e6d4 with a lead of 1 s and no listed pairs, against 60c2cf0a with none, in turns on 16 cores of an EPYC guest. Seeds 1 to 3, and every attempt. The figures are the shares of real packets that were late.
+
+| | 60c2cf0a | with a lead |
+|---|---|---|
+| Halyard at 1.6, 15 s | 0.12%, 0.008%, 0.003%: `late`, `valid`, `valid` | 69%, 70%, 88% |
+| Halyard at 2.3, 15 s | 60%, 1.2%, 22% | 98%, 94%, 89% |
+| Mainsail at 0.05, 10 s | 0.17%, 0.13%, 0.67%, all `late` | 89%, 89%, 92% |
+
+**So at the benchmarks' loads a lead is far worse than none.** In Halyard's runs the first reason of the verdict was late real packets, and not late releases, so the background kept up and the front did not.
+The likely cause, not yet profiled: the front is one worker, and by its forecast it gets 6% of Halyard's hops and 21% of Mainsail's, which at 1.6 is about 20 million a second. It needs fewer hops, cheaper ones, or more workers.
+
 ## Not built
 
 - **Several hosts.** The feed's pages would go in frames, and the front's progress and pairs back. The front's host needs every row of the routes.

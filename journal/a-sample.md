@@ -54,3 +54,15 @@ The target, for three seeds named beforehand, was every pair within 0.5 ms and 1
 | Its whole load, with each packet sent 0.1 ms later, seed 7101 | 0.010; 0.38 | 0.07; 6.1 |
 
 The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. I have not found why. On Mainsail 2, 0 and 5 pairs miss the wait's limit, and 6, 8 and 4 the loss's. Against itself the whole load has none and 7.
+
+## Halyard on four cores
+
+Halyard ran for 30 s with its applications, all on four cores of a quiet EPYC guest, at bbf7e6d4. `check` advised 0.083 each time. These are all three attempts.
+
+| seed | verdict | late real packets | `replay --exact`: pairs that agree | mean pair | worst pair |
+|---|---|---|---|---|---|
+| 1 | `usable` | 4 of 821,215 | 40 of 42 | 0.07 ms, 0.07 points | 1.4 ms, 0.5 |
+| 2 | `usable` | 128 of 807,813 | 40 of 42 | 0.07 ms, 0.07 | 1.0 ms, 0.4 |
+| 3 | `late` | 30,707 of 789,166 | 40 of 42 | 0.07 ms, 0.08 | 1.2 ms, 0.8 |
+
+The guest's cores waited 41 s for their host during the third round of benchmarks, and under 4 s in the others. The aim was a run that keeps time and that the exact model agrees with, and two pairs miss that by their delay. Which two was not recorded.
