@@ -26,3 +26,9 @@ Fixes have often brought new bugs. So a model that wrote none of these tried the
 | Tests that gained `trace_end`, `track_end` or `trace_holes` | They state what was the default, and assert the same |
 | The plain model | It follows a new rule, by which a lost host takes terminals' queues. The comparison is as exact |
 | Capacity's advice | They asserted the advice that was the bug |
+
+## Two failures of the whole suite
+
+`test_a_sweep_repeats_a_run_that_lost_a_host_and_keeps_the_degraded_one` required a sweep with `--hosts 3` to repeat its run on two, which is what forming groups from the hosts that are up was meant to end. It now brings the host back, and requires three. Its other checks are as they were.
+
+`test_a_second_host_is_lost_while_the_others_agree_on_the_first` failed once, at a load of 170 from other tests. Its log shows that h3 had stood still for 27% of the time and had given up all its satellites just before it was cut off, so the line that the test waits for had no cause to appear. It is unchanged.

@@ -31,8 +31,10 @@ def test_a_sweep_repeats_a_run_that_lost_a_host_and_keeps_the_degraded_one(skein
     running = start_sweep(skein, file, "--hosts", 3, *cluster.options)
     wait_until(lambda: starts(skein), "the first try")
     os.kill(cluster.pid("h2"), signal.SIGKILL)
+    wait_until(lambda: "too few hosts are up" in running.stderr, "the sweep to wait for h2")
+    cluster.up()
     running.wait(FINISHED)
-    assert column(skein, "hosts") == ["2"]
+    assert column(skein, "hosts") == ["3"]
     (kept,) = (skein.folder / "study/runs/degraded").iterdir()
     summary = json.loads((kept / "summary.json").read_text())
     assert summary["verdict"] == "degraded" and [summary["run"]] != column(skein, "run")
