@@ -216,6 +216,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
 | [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
+| [Where the time goes on eight machines](where-the-time-goes.md) | The whole job beside its limit: computing, sending, waiting, and the last host |
 | [Do sixteen machines carry more than eight?](sixteen-machines.md) | Not these guests, whose stalls add up |
 | [Features on separate machines](features-on-separate-machines.md) | Whether those of 0.5.0 give one answer there |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
