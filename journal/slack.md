@@ -50,3 +50,19 @@ The last is parking itself. The others are not fixed. Limiting slack to a 330th 
 ## Not done
 
 Longer steps between frames, a short form for parked crossings, a cut by traffic, and real packets.
+
+## Taking the taper out
+
+The sections above describe the first design. Parking is now the whole slack, always, so no rate changes.
+
+| case | rule | what lost |
+|---|---|---|
+| A packet is parked into another slot | Its sender routes it afresh there, and does not park it again | Leaving that to the receiver. It would park the packet a second time, and cannot trust an antenna's number from the old slot |
+| That slot is not settled yet | The packet waits with its sender, who looks the slack further ahead | |
+| A handover with `in_flight = "drop"` | A parked packet is not in flight. As many are then on links at any instant as in the exact model | Dropping it, as the first trial without a taper did. That adds the slack to each crossing's time at risk |
+| Terminals' queues that are handed on, and planes that move | As in exact order, so hosts meet once a slot. A move now starts its own slot, and a takeover logs its cut | |
+| What a packet carries | How often it was parked | Its parked time, which took 15 bits or more |
+
+Live changes, controllers and the loss of a host were refused only because a slot had to be foreseen, and now work. A controller's answer can hold 100 ms after its period, so with one the slack is at most 50 ms.
+
+**Not done: judging events by the unparked time.** A loss at a link would be easy to judge so, but for steady traffic it already drops the right number, only of packets born a little earlier. The losses that parking adds come from routes: an outage takes its terminal's column out of the table, and drops all that is on the way, parked or not. Mending that means forwarding by two slots' routes at once. It costs at most the slack's worth of a flow for each crossing and outage.

@@ -7,7 +7,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
-- [Slack's taper overfills nearly full links](slacks-taper-overfills-links.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 
 ## Limits of the design
@@ -539,3 +538,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`attach` corrupted the counter of Accurate ECN](attach-corrupts-accurate-ecn.md)
 - [A repeated log's round had the wrong length](repeated-log-has-the-wrong-length.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
+- [Slack's taper overfilled nearly full links](slacks-taper-overfills-links.md)

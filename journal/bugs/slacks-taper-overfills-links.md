@@ -1,11 +1,11 @@
-# Slack's taper overfills nearly full links
+# Slack's taper overfilled nearly full links
 
 **Found by** a model, in [an independent check](../check-of-the-background.md).
 
 **How it shows.** With slots of 2 s, 20 ms of slack and a link at 98%, loss went from 0.01% to 1.99%, under `valid`. With full links and slots of 15 s, the mean delay went from 91.3 to 93.3 ms.
 
-**Cause.** Parking shrinks before a slot's end, which squeezes traffic by 2.4% at each change of host.
+**Cause.** Parking shrank before a slot's end, which squeezed traffic by 2.4% at each change of host.
 
-**Fix.** None yet. Short slots get a warning. Refusing them would leave Halyard 4.5 ms of slack, and [parking with no taper](../slack.md) is wrong just after a slot's start instead.
+**Fix.** [Parking is constant](../slack.md#taking-the-taper-out), so no rate changes. A warning about short slots, which came first, is gone with the taper.
 
-**Test.** `tests/open_bugs/test_background_errors.py`.
+**Test.** `test_a_nearly_full_link_loses_and_delays_no_more` in `tests/system/test_slack.py`.

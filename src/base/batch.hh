@@ -25,7 +25,8 @@ class Batch {
     while (static_cast<size_t>(limit_ - end_) <= count) grow();
   }
   T& append_in_room() { return *end_++; }
-  void clear() { end_ = items_.data(); }
+  void keep_first(size_t count) { end_ = items_.data() + count; }
+  void clear() { keep_first(0); }
 
   size_t size() const { return static_cast<size_t>(end_ - items_.data()); }
   T& operator[](size_t at) { return items_[at]; }

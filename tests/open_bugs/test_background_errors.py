@@ -1,4 +1,4 @@
-"""Where a sample or slack gives another answer than the exact model's."""
+"""Where a sample gives another answer than the exact model's."""
 
 from marks import open_bug
 from support.offline import MS, Packet, send
@@ -19,23 +19,3 @@ def test_real_bursts_lose_as_much_under_a_sample(skein):
         for each in ({}, {"sample": 0.025})
     )
     assert abs(sampled - whole) < 0.01
-
-
-@open_bug("slacks-taper-overfills-links")
-def test_a_nearly_full_link_loses_no_more_under_slack(skein):
-    places = {"g1": -150, "g2": 0}
-    settings = ring(
-        196,
-        duration="6 s",
-        time={"dilation": 1},
-        handover={"slot": "2 s"},
-        isl={"rate": "1 Gbit/s"},
-        endpoints=[],
-        terminals=[{"name": name, "count": 50, "lat": 0, "lon": lon} for name, lon in places.items()],
-        events=[{"at": "0 s", "link": ["r/0/23", "r/0/0"], "rate": "200 Mbit/s", "queue": "5 ms"}],
-    )
-    exact, parked = (
-        loss(skein.run({**settings, "background": each}, "--offline", "--hosts", 4).summary["synthetic"])
-        for each in ({}, {"slack": "20 ms"})
-    )
-    assert abs(parked - exact) < 0.001

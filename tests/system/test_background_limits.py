@@ -77,12 +77,3 @@ def test_a_sample_is_judged_by_one_events_queue_at_anothers_rate(skein, rate):
     assert "fewer than 50 lumps" in run(events, 2).stderr
     for alone in events:
         run([alone], 0)
-
-
-@pytest.mark.parametrize(
-    "dilation, slack, warns",
-    [(0, "100 ms", False), (1, "20 ms", False), (1, "100 ms", True), (10, "20 ms", True)],
-)
-def test_slack_warns_of_slots_that_are_largely_its_taper(skein, dilation, slack, warns):
-    result = skein.run(ring(1, time={"dilation": dilation}, background={"slack": slack}), "--offline")
-    assert any("slots this short" in each for each in result.summary["warnings"]) == warns

@@ -7,8 +7,8 @@ import tomllib
 import pytest
 from support.program import BAD_INPUT, DEGRADED, VALID
 from support.scenario import SHELL, background_load, scenario
+from test_background_limits import ring
 
-SLOT_NS = 1_500_000_000
 OFFLINE = ("--offline", "--hosts", 3)
 
 
@@ -51,11 +51,45 @@ def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
     assert ours["mean_delay_ns"] == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
 
 
-def test_a_cut_holds_from_the_next_slots_start(skein):
+def test_a_cut_holds_from_the_next_epochs_start(skein):
     first, second = ("0 s", "0*144 1*144"), "0*96 2*96 1*96"
-    early, on_time = (skein.run(with_cuts(first, (at, second)), *OFFLINE) for at in ("310 ms", "1.5 s"))
-    assert {move["time_ns"] for move in early.summary["moves"]} == {SLOT_NS}
+    early, on_time = (skein.run(with_cuts(first, (at, second)), *OFFLINE) for at in ("310 ms", "400 ms"))
+    assert {move["time_ns"] for move in early.summary["moves"]} == {400_000_000}
     assert digest(early) == digest(on_time) != digest(skein.run(with_cuts(first), *OFFLINE))
+
+
+def exact_and_parked(skein, settings):
+    """The ring's satellites go to three hosts in turn, so a packet is parked at every hop."""
+    cuts = [{"at": "0 s", "hosts": " ".join(["0*1 1*1 2*1"] * 8)}]
+    return [
+        skein.run({**settings, "background": each}, *OFFLINE).summary["synthetic"]
+        for each in ({}, {"slack": "20 ms", "cuts": cuts})
+    ]
+
+
+def across_the_ring(mbps, **settings):
+    ends = [{"name": name, "count": 50, "lat": 0, "lon": lon} for name, lon in (("g1", -150), ("g2", 0))]
+    return ring(mbps, duration="6 s", isl={"rate": "1 Gbit/s"}, endpoints=[], terminals=ends, **settings)
+
+
+def test_a_nearly_full_link_loses_and_delays_no_more(skein):
+    narrow = {"at": "0 s", "link": ["r/0/23", "r/0/0"], "rate": "200 Mbit/s", "queue": "5 ms"}
+    settings = across_the_ring(196, time={"dilation": 1}, handover={"slot": "2 s"}, events=[narrow])
+    exact, parked = exact_and_parked(skein, settings)
+    assert parked["queue_full"] == pytest.approx(exact["queue_full"], abs=exact["offered"] / 10_000)
+    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=50_000)
+
+
+def test_a_handover_drops_no_more_packets_in_flight(skein):
+    settings = across_the_ring(20, time={"dilation": 100}, handover={"in_flight": "drop"})
+    exact, parked = exact_and_parked(skein, settings)
+    assert exact["no_link"] > 1000
+    assert parked["no_link"] == pytest.approx(exact["no_link"], rel=0.15)
+
+
+def test_routes_that_follow_the_load_are_repeated(skein):
+    result = skein.run(world(routing={"balance": True, "period": "100 ms"}), *OFFLINE)
+    assert "synthetic digest: identical" in skein("replay", result.folder).stdout
 
 
 def test_the_arms_of_a_sweep_share_a_cut(skein):
@@ -92,7 +126,6 @@ def test_planes_leave_a_slow_host_and_a_rerun_follows_them(machines):
     skein.wait_for_run_time(run, seconds + 1, *hosts.options)
     skein("stop", *hosts.options)
     result = run.result(None)
-    assert {move["time_ns"] % SLOT_NS for move in result.summary["moves"]} == {0}
 
     # A stopped run's digest is not comparable, but its whole seconds are.
     again = skein.run(result.folder / "scenario.toml", *OFFLINE, "--set", f"duration={seconds + 1}s")
@@ -104,14 +137,38 @@ def test_planes_leave_a_slow_host_and_a_rerun_follows_them(machines):
 
 
 @pytest.mark.faults
-def test_it_takes_no_live_change_and_stops_when_a_host_is_lost(machines):
+def test_it_outlives_a_host_and_a_rerun_follows_its_changes(machines):
     hosts = machines(3)
     hosts.start()
     skein = hosts.skein
     run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
     skein.wait_for_run_time(run, 1, *hosts.options)
-    refusal = skein("event", "node=s/1/1", "down=true", *hosts.options, expect=BAD_INPUT)
-    assert "takes no live changes" in refusal.stderr
+    skein("event", "node=s/1/1", "down=true", *hosts.options)
+    hosts.kill(["h1"])
+    # No host gets a second ahead of one that is dead and not yet given up.
+    settled = skein.wait_for_run_time(run, 1, *hosts.options)["time_ns"] // 10**9 + 6
+    skein.wait_for_run_time(run, settled + 3, *hosts.options)
+    skein("stop", *hosts.options)
+    result = run.result(DEGRADED)
+    assert result.lost_hosts == {"h1"}
+
+    stored = result.folder / "scenario.toml"
+    assert "1*" not in tomllib.loads(stored.read_text())["background"]["cuts"][-1]["hosts"]
+    again = skein.run(stored, *OFFLINE, "--set", f"duration={settled + 3}s")
+    first, second = (
+        [row for row in each.table("seconds") if row["second"] == settled and row["host"] != "h1"]
+        for each in (result, again)
+    )
+    assert first == second and len(first) == 2
+
+
+@pytest.mark.faults
+def test_a_run_with_given_cuts_stops_when_a_host_is_lost(machines):
+    hosts = machines(3)
+    hosts.start()
+    settings = {**with_cuts(("0 s", "0*96 1*96 2*96")), "duration": "24 h"}
+    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    hosts.skein.wait_for_run_time(run, 1, *hosts.options)
     hosts.kill(["h1"])
     result = run.result(DEGRADED)
     assert result.lost_hosts == {"h1"} and result.summary["stopped"]["reason"] == "host_loss"
@@ -125,9 +182,7 @@ USERS = {"from": "users", "to": "users", "model": "bulk"}
     [
         (world(traffic=[USERS]), "users that back off"),
         (world(cells=[{"members": "london", "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"}]), "[[cells]]"),
-        (world(routing={"controller": "true"}), "controller"),
-        (world(changes=[{"known": "1 s", "node": "s/1/1", "down": True}]), "[[changes]]"),
-        (world(on_host_loss="continue"), "on_host_loss"),
+        (world(routing={"controller": "true"}, background={"slack": "51 ms"}), "controller"),
         (world(background={"slack": "20 ms", "lead": "1 s"}), "background.lead"),
         (world(background={"slack": "20 us"}), "too short"),
         (with_cuts(("1 s", "0*288")), "the first cut is at 0 s"),

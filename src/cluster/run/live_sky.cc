@@ -61,8 +61,6 @@ RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch, SeenQueues
   if (network_.scenario().background.has_lead())
     throw InputError(
         "a run with background.lead takes no live changes; put this one in the scenario's events");
-  if (network_.scenario().background.has_slack())
-    throw InputError("a run with background.slack takes no live changes; list them under [[events]]");
   if (count_ + kMaxHosts >= kMaxChanges) throw InputError("the run's log of changes is full");
   Change change = reader_.read(request, network_.epoch_start(epoch), queues);
   for (const Event& event : change.events) {
@@ -115,7 +113,7 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
   std::vector<std::string> satellites;
   for (const NodeId satellite : owners_.lose(host, epoch, spare))
     satellites.push_back(network_.name(satellite));
-  if (owners_.latest_epoch() == epoch) engine_.timeline().place_from(epoch, placement());
+  if (owners_.latest_epoch() == epoch) place_from(epoch);
   if (satellites.empty()) return;
   const std::string& name = plan_.hosts[index_of(host)];
   spdlog::warn("run {}: routes avoid {}'s satellites from {:g} s{}", plan_.run, name,
@@ -155,16 +153,18 @@ void LiveSky::skip_births(uint64_t first, uint64_t until, uint64_t epoch) {
 void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
   const auto is_host = [&](HostId host) { return index_of(host) < plan_.hosts.size(); };
   if (placement.size() != network_.satellites() || !std::ranges::all_of(placement, is_host)) return;
-  epoch = epoch_for_move(network_, epoch);
-  if (network_.scenario().background.has_slack()) {
-    if (!is_in_run(epoch)) return;
-    records_.emplace_back(AppliedChange{EpochId{static_cast<uint32_t>(epoch)},
-                                        table_text_of({network_.epoch_start(epoch), placement})});
-  }
   spdlog::info("run {}: planes will move at {:g} s", plan_.run,
                to_seconds(network_.epoch_start(epoch).time_since_epoch()));
   owners_.move(epoch, placement);
-  engine_.timeline().place_from(epoch, placement);
+  place_from(epoch);
+}
+
+// With slack the answer depends on the cut, so a replay needs it.
+void LiveSky::place_from(uint64_t epoch) {
+  engine_.timeline().place_from(epoch, placement());
+  if (!network_.scenario().background.has_slack()) return;
+  records_.emplace_back(AppliedChange{EpochId{static_cast<uint32_t>(epoch)},
+                                      table_text_of({network_.epoch_start(epoch), placement()})});
 }
 
 void LiveSky::steer(const LoggedAnswer& answer, uint64_t epoch) {

@@ -56,6 +56,7 @@ class LiveSky final : public ChangeTarget {
 
  private:
   RunTime drawn_once_agreed() const;
+  void place_from(uint64_t epoch);
   RunTime add(Change change, uint64_t epoch);
 
   const RunPlan& plan_;

@@ -12,7 +12,7 @@ HWY_BEFORE_NAMESPACE();
 namespace skein::HWY_NAMESPACE {
 
 HWY_FLATTEN void deliver_all(std::span<Packet> due, RunTime window_start, const Identity* buffers,
-                             bool has_slack, Fates& fates, LatenessMeter& lateness) {
+                             Nanos slack, Fates& fates, LatenessMeter& lateness) {
   constexpr size_t kBlock = 256;
   // An Identity's two words. A loop that reads fields of two widths is not made vector code.
   using Words = std::array<uint64_t, 2>;
@@ -34,8 +34,8 @@ HWY_FLATTEN void deliver_all(std::span<Packet> due, RunTime window_start, const 
       delay_ns += static_cast<uint64_t>(end_ns - born_ns);
       digest += digest_term(identities[at][1] & UINT32_MAX, born_ns, Fate::kDelivered, end_ns);
     }
-    for (size_t at = 0; has_slack && at < packets.size(); ++at)
-      delay_ns -= static_cast<uint64_t>(Nanos{std::bit_cast<Identity>(identities[at]).parked()}.count());
+    for (size_t at = 0; slack > Nanos{0} && at < packets.size(); ++at)
+      delay_ns -= static_cast<uint64_t>(slack.count()) * std::bit_cast<Identity>(identities[at]).parkings();
     fates.deliver(packets, {hops, delay_ns, digest});
   }
 }
@@ -48,16 +48,16 @@ namespace skein {
 
 HWY_EXPORT(deliver_all);
 
-Deliveries::Deliveries(Pools& pools, Fates& fates, bool has_slack)
+Deliveries::Deliveries(Pools& pools, Fates& fates, Nanos slack)
     : buffers_(pools.buffers),
       fates_(fates),
-      has_slack_(has_slack),
+      slack_(slack),
       wheel_(pools.expected_per_worker, pools.capacity()) {}
 
 void Deliveries::run(LatenessMeter& lateness) {
   const RunTime start = wheel_.now();
   wheel_.turn([&](std::span<Packet> due) {
-    HWY_DYNAMIC_DISPATCH(deliver_all)(due, start, &buffers_[0], has_slack_, fates_, lateness);
+    HWY_DYNAMIC_DISPATCH(deliver_all)(due, start, &buffers_[0], slack_, fates_, lateness);
   });
 }
 

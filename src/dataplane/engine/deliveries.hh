@@ -12,7 +12,7 @@ namespace skein {
 // One worker's synthetic packets that are on their last link. Each ends in the window in which it arrives.
 class Deliveries {
  public:
-  Deliveries(Pools& pools, Fates& fates, bool has_slack);
+  Deliveries(Pools& pools, Fates& fates, Nanos slack);
 
   // From now on, what is added goes into that list. Its owner gives back what is to end here.
   void divert_to(Batch<TimedPacket>& list) { diverted_ = &list; }
@@ -44,7 +44,7 @@ class Deliveries {
   Batch<TimedPacket>* diverted_ = nullptr;
   BufferPool& buffers_;
   Fates& fates_;
-  bool has_slack_;
+  Nanos slack_;
   TimingWheel wheel_;
 };
 

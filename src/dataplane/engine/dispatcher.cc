@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "dataplane/peers/peer_lookahead.hh"
-#include "dataplane/scheduler/parking.hh"
 #include "model/link/link_end.hh"
 
 namespace skein {
@@ -24,8 +23,10 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealE
       wheel_(wheel),
       fates_(fates),
       post_(post),
+      slack_(setup.network.scenario().background.slack),
       waiting_(pools.expected_per_worker / 8),
       held_(setup.network, setup.network.has_outages() ? pools.expected_per_worker / 4 : 0),
+      held_parked_(setup.network, 0),
       all_own_(setup.is_front ? setup.network.satellites() : 0) {}
 
 // `owner` gives the satellite whose worker runs a packet's next router, or kNoNode.
@@ -106,27 +107,27 @@ void Dispatcher::aim(Waiting& waiting) {
   if (bound_for != waiting.slot->satellite_of[terminal]) packet.course.aim_at(RouteTable::kUnreachable);
 }
 
-void Dispatcher::hold(Waiting& waiting) {
+void Dispatcher::hold(Waiting& waiting, FarPackets<Far>& held) {
   if (waiting.aimed_in != nullptr)
     waiting.bound_for = bound_satellite(setup_.network, *waiting.aimed_in, waiting.packet.to());
-  held_.add({std::move(waiting.packet), waiting.time, waiting.bound_for});
+  held.add({std::move(waiting.packet), waiting.time, waiting.bound_for});
 }
 
 // A packet that is held is covered by no watermark for other hosts, so the worker waits for any epoch that is
 // nearer than those look.
 void Dispatcher::extend_sight(RunTime now) {
-  while (now + kSettleAhead >= in_sight_until_) {
+  while (now + kSettleAhead + slack_ >= in_sight_until_) {
     const Epoch* const next =
-        now + kLeastSight >= in_sight_until_ ? &cursor_.at(in_sight_until_) : cursor_.try_at(in_sight_until_);
+        urgent_until() >= in_sight_until_ ? &cursor_.at(in_sight_until_) : cursor_.try_at(in_sight_until_);
     if (next == nullptr) return;
     in_sight_until_ = next->end;
   }
 }
 
-RunTime Dispatcher::urgent_until() const { return wheel_.now() + kLeastSight; }
+RunTime Dispatcher::urgent_until() const { return wheel_.now() + kLeastSight + slack_; }
 
-void Dispatcher::look_up_slots(const Slot& present) {
-  held_.let_go(in_sight_until_, urgent_until(), [&](Far& far) {
+void Dispatcher::look_up_slots(const Slot& present, FarPackets<Far>& held) {
+  held.let_go(in_sight_until_, urgent_until(), [&](Far& far) {
     waiting_.append() = {.packet = std::move(far.packet), .time = far.time, .bound_for = far.bound_for};
   });
   const Slot* later = &present;
@@ -135,7 +136,7 @@ void Dispatcher::look_up_slots(const Slot& present) {
     if (waiting.time >= present_until_) {
       if (waiting.time >= in_sight_until_) [[unlikely]] {
         waiting.slot = nullptr;
-        hold(waiting);
+        hold(waiting, held);
         continue;
       }
       if (waiting.time < later->start || waiting.time >= later->actual_end())
@@ -146,16 +147,8 @@ void Dispatcher::look_up_slots(const Slot& present) {
   }
 }
 
-void Dispatcher::park_leaving(Nanos slack) {
-  for (Leaving& one : leaving_) {
-    const std::chrono::microseconds parked = parking_at(one.time, one.slot->start, one.slot->end, slack);
-    one.time += parked;
-    buffers_[one.packet.buffer()].add_parked(parked);
-  }
-}
-
-void Dispatcher::dispatch(const Slot& present) {
-  look_up_slots(present);
+void Dispatcher::route_waiting(const Slot& present, FarPackets<Far>& held) {
+  look_up_slots(present, held);
   for (Waiting& waiting : waiting_) {
     if (waiting.slot == nullptr) continue;
     if (waiting.slot != waiting.aimed_in) aim(waiting);
@@ -168,7 +161,32 @@ void Dispatcher::dispatch(const Slot& present) {
       keep(std::move(waiting.packet), waiting.time);
   }
   waiting_.clear();
-  if (const Nanos slack = setup_.network.scenario().background.slack; slack > Nanos{0}) park_leaving(slack);
+}
+
+// With background.slack, a synthetic packet is parked for that long each time that it is bound for another
+// host, so every lookahead between hosts is that much longer. The time never varies, since that would squeeze
+// traffic together: journal/slack.md.
+//
+// One that is parked into another slot is routed afresh there, and is not parked again whichever host that
+// gives. It was not in flight as that slot started, so in_flight = drop spares it.
+void Dispatcher::park_leaving(const Slot& present) {
+  size_t kept = 0;
+  for (Leaving& one : leaving_) {
+    one.time += slack_;
+    buffers_[one.packet.buffer()].note_parking();
+    if (one.time < present_until_) [[likely]] {
+      leaving_[kept++] = std::move(one);
+    } else {
+      add(std::move(one.packet), one.time, nullptr);
+    }
+  }
+  leaving_.keep_first(kept);
+  route_waiting(present, held_parked_);
+}
+
+void Dispatcher::dispatch(const Slot& present) {
+  route_waiting(present, held_);
+  if (slack_ > Nanos{0}) park_leaving(present);
   for (Leaving& one : leaving_) {
     const uint32_t entry_point =
         entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));

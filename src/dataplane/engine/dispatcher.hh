@@ -27,7 +27,7 @@ class Dispatcher {
   // Call it at the start of each turn. Settles the epochs that packets may now be routed into.
   void look_ahead(const Slot& present) {
     const RunTime now = wheel_.now();
-    if (now + kSettleAhead >= in_sight_until_) [[unlikely]]
+    if (now + kSettleAhead + slack_ >= in_sight_until_) [[unlikely]]
       extend_sight(now);
     present_until_ = std::min(in_sight_until_, present.actual_end());
     const bool is_near = now + kPrepareAhead >= present_until_ && present_until_ < in_sight_until_;
@@ -74,13 +74,14 @@ class Dispatcher {
 
   void add_to(Census& census) {
     for (const Waiting& waiting : waiting_) census.add(waiting.packet);
-    held_.show_all([&](const Far& far) { census.add(far.packet); });
+    for (const FarPackets<Far>* held : {&held_, &held_parked_})
+      held->show_all([&](const Far& far) { census.add(far.packet); });
     for (const Leaving& leaving : leaving_) census.add(leaving.packet);
     for (const Outbox<TimedPacket>& outbox : post_.to_workers()) {
       for (const TimedPacket& unposted : outbox.unposted()) census.add(unposted.packet);
     }
   }
-  bool holds_any() const { return !held_.is_empty(); }
+  bool holds_any() const { return !held_.is_empty() || !held_parked_.is_empty(); }
   unsigned worker() const { return worker_; }
 
  private:
@@ -114,9 +115,10 @@ class Dispatcher {
   void send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner);
   void extend_sight(RunTime now);
   void aim(Waiting& waiting);
-  void look_up_slots(const Slot& present);
-  void hold(Waiting& waiting);
-  void park_leaving(Nanos slack);
+  void look_up_slots(const Slot& present, FarPackets<Far>& held);
+  void hold(Waiting& waiting, FarPackets<Far>& held);
+  void route_waiting(const Slot& present, FarPackets<Far>& held);
+  void park_leaving(const Slot& present);
 
   // For a synthetic packet.
   [[gnu::always_inline]] void send_to_host(Packet packet, RunTime time, const Slot& slot, HostId host) {
@@ -165,11 +167,12 @@ class Dispatcher {
   RouterWheels& wheel_;
   Fates& fates_;
   Post& post_;
+  Nanos slack_;
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
-  FarPackets<Far> held_;
+  FarPackets<Far> held_, held_parked_;
   const std::vector<uint8_t> all_own_;  // In the front, this takes the place of Slot::worker_of.
 };
 

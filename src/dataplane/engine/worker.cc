@@ -25,7 +25,7 @@ Worker::Worker(const Shared& shared, unsigned number)
                 {shared.pools.expected_per_worker / 8, shared.pools.capacity()}},
       buckets_(setup_, number, shared.buckets, cursor_),
       fates_(setup_.demand, shared.pools.buffers, shared.exchange, shared.buckets.counts[number].data()),
-      deliveries_(shared.pools, fates_, setup_.network.scenario().background.has_slack()),
+      deliveries_(shared.pools, fates_, setup_.network.scenario().background.slack),
       post_(setup_, shared.exchange, watermarks_, number),
       dispatcher_(setup_, shared.pools, post_, shared.real_exits, number, cursor_, arrivals_, fates_),
       users_(shared.users != nullptr ? make_user_keeper(shared) : nullptr),

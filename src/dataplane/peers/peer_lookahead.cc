@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "dataplane/peers/handoff.hh"
-#include "dataplane/scheduler/parking.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -28,7 +27,7 @@ RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
   RunTime earliest = earliest_at_gateways(progress);
   if (const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::end); epoch != epochs_.end())
     earliest = past_uplinks(network_, earliest, epoch->trail);
-  RunTime over_link = kNever;
+  RunTime over_link = kNever - slack_;
   for (const Span& epoch : epochs_) {
     over_link = std::min(over_link, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
     if (epoch.start == epoch.slot_start && progress <= epoch.start)
@@ -36,23 +35,15 @@ RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
     // Any link that a packet is still on may end at one of the peer's new satellites.
     if (progress < epoch.start && contains(epoch.gainers, peer)) earliest = std::min(earliest, epoch.start);
   }
-  return std::min(earliest, after_parking(over_link));
+  return std::min(earliest, over_link + slack_);
 }
 
 RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
   move_to(progress);
   RunTime earliest = std::max(progress, measured_until_) + kMinLinkDelay;
   for (const Span& epoch : epochs_)
-    earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_gateways);
-  return after_parking(earliest);
-}
-
-// For the packets that are due at `earliest` or later.
-RunTime PeerLookahead::after_parking(RunTime earliest) const {
-  if (slack_ == Nanos{0}) return earliest;
-  const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::slot_end);
-  if (epoch == epochs_.end()) return earliest;
-  return round_to_window(earliest) + parking_at(earliest, epoch->slot_start, epoch->slot_end, slack_);
+    earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_gateways + slack_);
+  return earliest;
 }
 
 bool PeerLookahead::measure_next_epoch() {
@@ -74,7 +65,7 @@ bool PeerLookahead::measure_next_epoch() {
     if (slot.host_of[index_of(from)] == host_) least = std::min(least, delay);
   });
 
-  epochs_.push_back({epoch->start, epoch->end, slot.start, slot.end, std::move(to_host), to_gateways,
+  epochs_.push_back({epoch->start, epoch->end, slot.start, std::move(to_host), to_gateways,
                      trail_in(network_, *epoch), epoch->start == slot.start ? slot.moves.gainers : 0});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);

@@ -34,7 +34,7 @@ class PeerLookahead {
  private:
   struct Span {
     RunTime start{}, end{};
-    RunTime slot_start{}, slot_end{};
+    RunTime slot_start{};
     std::vector<Nanos> to_host;
     Nanos to_gateways{}, trail{};
     HostSet gainers = 0;  // Of satellites, at its start.
@@ -45,7 +45,6 @@ class PeerLookahead {
     HostId to{};
   };
 
-  RunTime after_parking(RunTime earliest) const;
   bool measure_next_epoch();
   void find_cut_links(const Slot& slot);
 

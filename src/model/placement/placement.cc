@@ -32,8 +32,7 @@ void follow_cuts(const Network& network, Placement& placement) {
   }
   for (const TimedCut& cut : cuts) {
     const uint64_t epoch = cut.at == RunTime{} ? 0 : network.epoch_at(cut.at - Nanos{1}) + 1;
-    (epoch == 0 ? placement.host_of_satellite : placement.moves[epoch_for_move(network, epoch)]) =
-        cut.host_of;
+    (epoch == 0 ? placement.host_of_satellite : placement.moves[epoch]) = cut.host_of;
   }
 }
 

@@ -29,13 +29,6 @@ struct Placement {
   std::map<uint64_t, std::vector<HostId>> moves;  // The scenario's later cuts, by their first epochs.
 };
 
-// The first epoch from this one on in which satellites may change host. With slack a move starts no slot of
-// its own, since parking would not have tapered for it.
-inline uint64_t epoch_for_move(const Network& network, uint64_t epoch) {
-  return network.scenario().background.has_slack() && epoch > 0 ? network.calendar().slot_end(epoch - 1)
-                                                                : epoch;
-}
-
 // Without `powers` the hosts are alike. Throws InputError if an endpoint asks for a host that is not in
 // `host_names`, or if the scenario's cuts need more hosts.
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,

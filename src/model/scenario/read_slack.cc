@@ -51,22 +51,11 @@ void check_slack(Reading& reading) {
             "would lengthen the round trips of users that back off");
   refuse_if(!scenario.cells.empty(), "cannot park the packets of [[cells]]");
   refuse_if(scenario.background.has_lead(), "needs several hosts, and background.lead runs on one");
-  // Each of these starts a slot with no warning, so that parking could not taper for it.
-  refuse_if(scenario.control.has_controller(), "would park packets past a controller's new routes");
-  refuse_if(std::ranges::any_of(scenario.events, &Event::is_change) || !scenario.birth_gaps.empty(),
-            "would park packets past [[changes]], unlike [[events]]");
-  refuse_if(reading.top.has("on_host_loss") && !scenario.stop_on_host_loss,
-            R"(stops a run that loses a host, and on_host_loss is "continue")");
-  // The taper before a slot's end is then over an eighth of it: journal/check-of-the-background.md.
-  constexpr double kSlacksInSlot = 333;
-  if (kSlacksInSlot * to_seconds(scenario.background.slack) * scenario.time.dilation >
-      to_seconds(scenario.handover.slot)) {
-    reading.warn(
-        "background.slack: in slots this short, parking can add about the slack to the mean delay along full "
-        "links, and points to their loss; `skein replay RUN --exact` measures that");
-  }
-  scenario.stop_on_host_loss = true;
-  reading.top.resolve("on_host_loss", toml_string("stop"));
+  // Workers must see the slack further ahead, and would wait for an answer before its period had ended.
+  refuse_if(scenario.control.has_controller() && scenario.background.slack > std::chrono::milliseconds{50},
+            "of over 50 ms would park packets past a controller's new routes");
+  // The cuts name every host to the end.
+  if (!scenario.background.cuts.empty()) scenario.stop_on_host_loss = true;
 }
 
 }  // namespace skein

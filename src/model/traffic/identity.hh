@@ -9,7 +9,7 @@ namespace skein {
 // All that a synthetic packet's buffer holds: it has no payload. Written when it enters a host, and read when
 // it leaves.
 struct Identity {
-  static constexpr uint32_t kMarked = 1, kHeadersOnly = 2, kCopied = 4, kParkedMicrosecond = 8;
+  static constexpr uint32_t kMarked = 1, kHeadersOnly = 2, kCopied = 4, kParking = 8;
 
   // Whether a queue has marked it with ECN's CE.
   bool is_marked() const { return (word & kMarked) != 0; }
@@ -19,11 +19,9 @@ struct Identity {
   // With a lead, which no connection has: whether the front has been given a copy of it.
   bool is_copied() const { return (word & kCopied) != 0; }
   void note_copy() { word |= kCopied; }
-  // With slack, which no connection has: how long it has been parked between hosts.
-  std::chrono::microseconds parked() const { return std::chrono::microseconds{word / kParkedMicrosecond}; }
-  void add_parked(std::chrono::microseconds more) {
-    word += static_cast<uint32_t>(more.count()) * kParkedMicrosecond;
-  }
+  // With slack, which no connection has: how often it has been parked between hosts.
+  uint32_t parkings() const { return word / kParking; }
+  void note_parking() { word += kParking; }
 
   RunTime born{};
   uint32_t flow = 0;

@@ -55,7 +55,7 @@ inline std::string random_outages(Random& random, std::initializer_list<const ch
 
 // Gives it slack, a cut with no regard to links, and a few moves.
 inline Scenario with_random_slack(Scenario scenario, Random& random, unsigned hosts) {
-  scenario.background.slack = std::chrono::milliseconds{pick(random, {1, 20})};
+  scenario.background.slack = std::chrono::milliseconds{pick(random, {1, 20, 100})};
   const uint32_t satellites = Network{scenario}.satellites();
   TimedCut cut{.host_of = std::vector<HostId>(satellites)};
   for (; cut.at < RunTime{scenario.duration}; cut.at += std::chrono::milliseconds{1 + random.below(400)}) {

@@ -831,6 +831,8 @@ TEST_P(SlackOracle, ParkedPacketsEndAsInThePlainModel) {
   ScenarioBundle bundle{{"links.csv", random_link_table(random)}};
   std::string toml = random_scenario(random, pick(random, {3, 6}));
   if (GetParam() % 2 == 0) toml += random_endpoints(random) + kOnBoard;
+  if (GetParam() % 4 == 0) toml += random_traced_endpoints(random, bundle);
+  if (GetParam() % 4 == 0) toml += random_changes(random);
   bundle["scenario.toml"] = toml;
   Overrides overrides{
       {pick(random, {"handover.during_outage=hold", "handover.during_outage=drop"}), "traffic.1.ecn=true"}};

@@ -295,11 +295,12 @@ class Model {
       pass_router(event, epoch);
   }
 
-  // A cut holds from the first slot that starts at its time or later.
-  std::optional<HostId> host_of(NodeId satellite, const Slot& slot) const {
+  // A cut holds from the first epoch that starts at its time or later.
+  std::optional<HostId> host_of(NodeId satellite, RunTime time) const {
+    const RunTime epoch_start = network_.epoch_start(network_.epoch_at(time));
     std::optional<HostId> host;
     for (const TimedCut& cut : network_.scenario().background.cuts) {
-      if (cut.at <= slot.start && satellite != kNoNode) host = cut.host_of[index_of(satellite)];
+      if (cut.at <= epoch_start && satellite != kNoNode) host = cut.host_of[index_of(satellite)];
     }
     return host;
   }
@@ -317,14 +318,14 @@ class Model {
       if (port >= RouteTable::kHere) return false;
       satellite = slot.links[slot.first_link[index_of(event.node)] + port].to;
     }
-    const std::optional<HostId> before = std::exchange(event.host, host_of(satellite, slot));
+    const std::optional<HostId> before = std::exchange(event.host, host_of(satellite, event.time));
     if (!before || before == event.host) return false;
-    const int64_t windows_before = (event.time - slot.start) / kWindow;
-    const int64_t windows_after = (slot.end - slot.start) / kWindow - windows_before - 1;
-    const Nanos parked = std::min<Nanos>(network_.scenario().background.slack,
-                                         std::min(windows_before, windows_after) * kWindow * 24 / 1000);
-    event.time += parked;
-    event.parked += parked;
+    event.time += network_.scenario().background.slack;
+    event.parked += network_.scenario().background.slack;
+    // It then starts afresh, on whichever host has its router and towards whichever satellite its terminal
+    // has.
+    event.host.reset();
+    event.bound_for = kNoNode;
     events_.push(event);
     return true;
   }
@@ -520,7 +521,7 @@ class Model {
     const auto send_on = [=, this](Event event, RunTime now, TickTime enters) {
       const Epoch& epoch = sky_->at(now);
       event.time = from == to ? now : std::max(event.time, epoch.start);
-      event.host = host_of(network_.is_satellite(from) ? from : to, *epoch.slot);  // A queue moves whole.
+      event.host = host_of(network_.is_satellite(from) ? from : to, epoch.start);  // A queue moves whole.
       if (!network_.is_router(event.packet.to))
         event.bound_for = epoch.slot->satellite_of[network_.terminal_of(event.packet.to)];
       from == to ? pass_router(event, epoch) : take_link(event, epoch, to, enters);
@@ -575,7 +576,7 @@ class Model {
         end(one, Fate::kNoLink, is_down ? Detail::kNoRoute : Detail::kHandover);
       } else {
         one.time = std::max(again, from_ticks(one.enters));
-        one.host = host_of(network_.is_satellite(from) ? from : to, *epoch.slot);
+        one.host = host_of(network_.is_satellite(from) ? from : to, epoch.start);
         again = one.time + std::chrono::ceil<Nanos>(pace.time_for(one.header.bytes));
         events_.push(one);
       }
