@@ -47,6 +47,13 @@ Neither is mended. A slot of under 333 times the slack gets a warning; a refusal
 
 Such a run has no real packets, so `replay --exact` judged nothing. It now compares the synthetic loss and mean delay, and judges those when there is no pair.
 
+## Packets that seemed to loop
+
+The promise checker said "looped within one epoch" of some exact runs. The checker was wrong. Of 18 fast skies with full links, 8 of the 12 with a managed queue had it, and none of the 6 with tail drop.
+A packet joined the queue from s/22/3 to s/23/3 in one slot, and had its turn in the next, whose routes sent it straight back. A router's packet does stay in its queue. But `hops.csv` dates such a hop at the start of its turn's epoch, so both visits had one epoch.
+
+The checker now leaves out a hop that is dated at an epoch's very start, if the packet had landed before. Eighty more runs, with four disciplines on satellites, links and gateways, had no breach. The promise's page had not said that such a hop takes its link from one epoch and its delay from the next, and now does.
+
 ## `count`
 
 In seven scenarios, with loss, tracks, outages, cells, events and `along`, `packets.csv` equalled that of the same endpoints written out. With a drawn `trace_offset` it differs, as documented. An entry's name was refused in an event, `along` and a traffic entry's `cell`.

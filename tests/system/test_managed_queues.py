@@ -103,6 +103,20 @@ def test_an_event_sets_a_discipline_for_its_time(skein, place, subject):
     assert times == sorted(times)
 
 
+def test_a_packet_that_waits_into_another_slot_keeps_its_link_and_may_be_sent_back(skein):
+    """That is no loop, though hops.csv has it leave one node twice in the new epoch."""
+    settings = world(
+        duration="3 s",
+        seed=5,
+        time={"dilation": 100, "epoch": "100 ms"},
+        handover={"slot": "20 s"},
+        isl={"rate": "2 Mbit/s", "queue": "300 ms", "discipline": "codel"},
+        endpoints=[{"name": "a", "lat": 47, "lon": 7}, {"name": "v", "lat": 11, "lon": 87}],
+    )
+    hops = send(skein, settings, stream("a", "v", 4 * MS, 2500 * MS)).table("hops")
+    assert len({(hop["id"], hop["from"], hop["epoch"]) for hop in hops}) < len(hops)
+
+
 def test_explain_tells_of_a_mark_only_if_a_queue_set_it(skein):
     packets = [each for ecn in (ECT_0, CE) for each in stream("v", "a", every=MS, until=400 * MS, ecn=ecn)]
     result = send(skein, bottleneck("gateway", {"discipline": "codel"}), packets)

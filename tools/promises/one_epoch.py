@@ -84,6 +84,15 @@ def _epoch_in_force(evidence: Evidence) -> Iterator[str]:
         yield f"{stragglers} hops used an epoch before its start, more than were out of order"
 
 
+def _without_those_routed_earlier(hops: list[Row], starts: dict[int, int]) -> list[Row]:
+    """One that waits into another epoch in a managed queue keeps its route, and is dated at that start."""
+    return hops[:1] + [
+        hop
+        for before, hop in itertools.pairwise(hops)
+        if not before["left_ns"] + before["delay_ns"] < hop["arrived_ns"] == starts.get(hop["epoch"])
+    ]
+
+
 def _hops(evidence: Evidence) -> Iterator[str]:
     result = evidence.result
     endpoints = result.endpoints
@@ -95,9 +104,11 @@ def _hops(evidence: Evidence) -> Iterator[str]:
             if delays.setdefault((hop["from"], hop["to"], epoch), hop["delay_ns"]) != hop["delay_ns"]:
                 yield f"the link {hop['from']}>{hop['to']} has two delays in epoch {epoch}"
     by_packet = _grouped(result.table("hops"), "id")
+    starts = {row["epoch"]: row["due_ns"] for row in result.table("epochs")}
     for packet, hops in by_packet.items():
         hops.sort(key=lambda hop: int(hop["hop"]))
-        if len({(hop["from"], hop["epoch"]) for hop in hops}) < len(hops):
+        routed = _without_those_routed_earlier(hops, starts)
+        if len({(hop["from"], hop["epoch"]) for hop in routed}) < len(routed):
             yield f"packet {packet} looped within one epoch"
     # A lost host takes its last records with it.
     if not result.lost_hosts and result.summary["verdict"] != "incomplete":
