@@ -1,4 +1,5 @@
 // The oracle on windows of thousands of packets, which is where the vector code and the sort's bins work.
+#include <hwy/base.h>
 #include <hwy/targets.h>
 
 #include "dataplane/engine/oracle.hh"
@@ -132,7 +133,7 @@ TEST_P(DenseOracle, EveryInstructionSetEqualsThePlainModel) {
   // The best set runs in every way. Each of the others runs alone, and in one more.
   const std::vector<std::pair<unsigned, unsigned>> ways{{3, 1}, {1, 2}, {2, 1}};
   std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
-#ifdef __SANITIZE_THREAD__
+#if HWY_IS_TSAN
   targets.resize(1);  // Every set shares the same data between threads, and each takes minutes here.
 #endif
   for (size_t rank = 0; rank < targets.size(); ++rank) {
