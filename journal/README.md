@@ -256,6 +256,7 @@ describes the code as it was when the decision was made, and a later one may ove
 - [What the store admitted, and its leads](admitted-store.md)
 - [Changed tests, checked independently](changed-tests-of-0.5.1.md)
 - [Changed tests and arguments since 004af504, checked independently](changed-tests-since-004af504.md)
+- [Changed tests since 60c2cf0a, checked independently](changed-tests-since-60c2cf0a.md)
 - [Changed tests and arguments since 7c64d223, checked independently](changed-tests-since-7c64d223.md)
 - [Changed tests since f127570a, file by file](changed-tests-since-f127570a.md)
 - [Independent checks on the way to 0.5.1](checks-of-0.5.1.md)

@@ -20,6 +20,7 @@ pytestmark = pytest.mark.xdist_group("planted")
 @pytest.fixture(scope="module")
 def trials(tmp_path_factory):
     skein = Skein(tmp_path_factory.mktemp("planted"))
+    skein.run_options = ["--no-moves"]
     try:
         cluster = Machines(skein, 3)
         clean = Trial(cluster, 2)
@@ -151,13 +152,25 @@ def a_slip_is_not_counted(evidence):
 @plant("never early", "called exact")
 def a_disordered_run_is_called_exact(evidence):
     summary = evidence.result.summary
-    summary["sync"], summary["exact"], summary["releases"]["out_of_order"] = "loose", True, 1
+    summary["sync"], summary["releases"]["out_of_order"] = "loose", 1
+    summary["exact"] = summary["repeatable"] = True
+
+
+@plant("never early", "`exact` is True", run="killed")
+def a_run_that_is_not_repeatable_is_called_exact(evidence):
+    evidence.result.summary["exact"] = True
+
+
+@plant("never early", "`exact` is True")
+def a_sample_is_called_exact(evidence):
+    evidence.result.summary.update(exact=True, repeatable=True, background={"sample": 0.5})
 
 
 @plant("never early", "were to wait")
 def exact_order_does_not_wait(evidence):
     summary = evidence.result.summary
-    summary["sync"], summary["exact"], summary["releases"]["out_of_order"] = "exact", False, 1
+    summary["sync"], summary["releases"]["out_of_order"] = "exact", 1
+    summary["exact"] = summary["repeatable"] = False
 
 
 @plant("nothing vanishes", "has no row")

@@ -154,6 +154,15 @@ def _order(evidence: Evidence) -> Iterator[str]:
             yield f"hosts were to wait for each other, yet {disorder}"
 
 
+def _exactness(evidence: Evidence) -> Iterator[str]:
+    """The other checks go by `repeatable`, so `exact` may claim no more than that."""
+    summary = evidence.result.summary
+    if summary.get("part_format", 1) > 8:
+        expected = summary["repeatable"] and not summary["background"]
+        if summary["exact"] != expected:
+            yield f"`exact` is {summary['exact']}, but `repeatable` and `background` make it {expected}"
+
+
 def _exact_answers(evidence: Evidence) -> Iterator[str]:
     """However late it was and wherever its planes moved, a run in order is its replay up to any fault."""
     summary = evidence.result.summary
@@ -208,5 +217,5 @@ def _hidden(evidence: Evidence) -> Iterator[str]:
 
 
 def check(evidence: Evidence) -> Iterator[str]:
-    for part in (_rows, _measured, _counted, _order, _exact_answers, _told, _hidden):
+    for part in (_rows, _measured, _counted, _order, _exactness, _exact_answers, _told, _hidden):
         yield from part(evidence)

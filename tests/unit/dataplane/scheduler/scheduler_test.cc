@@ -297,6 +297,16 @@ TEST(ThreadPlan, SlowLinksAreSteeredOrHaveThreadsEnough) {
   }
 }
 
+// Steering is not enough: one thread would still do it all.
+TEST(ThreadPlan, SixtyFourSlowDownloadsAreSpreadOverIdleCores) {
+  const Network network = with_endpoints(64, {"terminal.up_rate=15 Mbit/s", "terminal.down_rate=15 Mbit/s"});
+  const ThreadPlan plan =
+      plan_threads(network, Demand{network}, {.hosts = 1}, {.cores = parse_cores("1-16")});
+  EXPECT_TRUE(plan.steers);
+  EXPECT_GE(plan.io_threads, 4);
+  EXPECT_GE(plan.edge_shares, 4);
+}
+
 TEST(ThreadPlan, EndpointsThatCouldFillAMachineGetHalfOfItUnasked) {
   const auto threads_for = [](unsigned endpoints, unsigned cores) {
     const Network network = with_endpoints(endpoints);
