@@ -67,3 +67,15 @@ Rehearsals left out four to six of the eight, which were losing 0.3 to 4 cores. 
 
 On a crowded machine, three of ten rehearsals of three healthy hosts on the same four cores gave the whole sky to one of them: the others had stood still for 32 to 62% of that second. A test that then slowed one of those waited for a move in vain.
 Such hosts stall each other, so a rehearsal now blames none of them for it. During the run they are still judged.
+
+## Holding satellites in place
+
+CI refused a commit because [a test's victim had been relieved](bugs/unsteady-tests.md#a-victim-had-no-satellites-to-lose) before it was killed. A study of a loss has the same need, to know beforehand which satellites go down.
+
+| option | verdict |
+|---|---|
+| Relieve no host of a light run | In exact order all wait for a host that stalls, however light the load. A light run is also the one that can best do without it |
+| Blame no host for stalls on shared cores, during the run too | One under a quota, or stopped by a signal, really is slow. Hosts could still be relieved for their trips or their speed |
+| Have tests ask only for what the victim still had | They would pass with nothing lost, and a takeover would go untested |
+| Start such a test again | That is a rerun until it passes |
+| **`--no-moves`** | The rehearsal drops no host, and the balancer is never asked. Takeovers are as before. It is off by default, since a slow host then holds the others up for good |

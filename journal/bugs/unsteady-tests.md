@@ -207,4 +207,16 @@ The first guess was the audit of lost frames, which `unrecorded_after_ns` waits 
 
 **A wrong guess.** The teardown after 400 endpoints kills the helper that paces their removal. That held the `rtnl` lock for under 0.3 s, so it was left.
 
-**What remains.** The fault tests were run at four times CI's density, and 3 of 228 failed. One run fell 5 s behind, and a cut of 1.85 s became a silence of 2 s. In the third, the victim had stood still for 56% of the time, and was relieved of its satellites before the test killed it. All three results were right. Any test that expects its victim to have satellites can fail so, since nothing holds planes in place. In a whole run of CI, planes moved only in tests that slow a host or its network.
+**What remains.** The fault tests were run at four times CI's density, and 3 of 228 failed. One run fell 5 s behind, and a cut of 1.85 s became a silence of 2 s. In the third, the victim had stood still for 56% of the time, and was relieved of its satellites before the test killed it. All three results were right. In a whole run of CI, planes moved only in tests that slow a host or its network.
+
+## A victim had no satellites to lose
+
+**Found by** CI, in `test_a_killed_host_degrades_the_run[two-at-once]`. It is the third failure above, which had been left.
+
+**Cause.** CI kept no log of that run. But stopping one of its victims for two thirds of the first 2.2 s gives the same failure: the host "stood still for 70% of the time", and gave all its satellites away before it was killed. At a load of 75, one of three runs did so unaided. The result was right, and so was the relief. The test counted on something that skein did not promise.
+
+**Fix.** [`--no-moves`](../a-slow-machine.md#holding-satellites-in-place) promises it, and the mark `no_moves` gives it to every test that counts on who has which satellites. Their limits, timing, loads, seeds and assertions are the same. Tests that slow a host or a network do not have it, so relief still acts there.
+
+**Test.** Under the same stalls the victims now keep their satellites, three times in three. `test_a_host_that_was_relieved_takes_only_its_endpoint_down` has the case that CI met by chance, and `test_with_no_moves_a_slow_host_keeps_its_satellites` the option.
+
+**What remains.** That test also asks that no lost packet was sent over 1 s before the kill. At a load of 75, with or without the option, the run was often over 1 s behind by then, and still had older packets in flight. CI has not met that, and the limit is unchanged.

@@ -30,9 +30,12 @@ def pytest_generate_tests(metafunc):
 
 
 @pytest.fixture
-def skein(tmp_path):
+def skein(request, tmp_path):
     """The program, with a working folder and a store of this test's own."""
     own = Skein(tmp_path)
+    # A crowded machine can starve any host, which then rightly gives its satellites away.
+    if request.node.get_closest_marker("no_moves"):
+        own.run_options = ["--no-moves"]
     yield own
     own.kill_leftovers()
 

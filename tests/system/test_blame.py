@@ -45,8 +45,8 @@ def test_a_paused_host_is_named_and_not_those_that_waited_for_it(skein, local_cl
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_paused_host_with_only_satellites_is_named(skein, local_cluster):
-    """It has one long pause, since it may be relieved of its satellites once it has woken."""
     cluster = local_cluster(3)
     settings = scenario(duration="1 h", host_timeout="30 s", endpoints=[], **background_load(2000))
     run = skein.start_run(settings, *cluster.options, "--sync", "exact", "--hosts", 3)

@@ -169,6 +169,7 @@ def lose_a_side(trial):
 @pytest.mark.faults
 @pytest.mark.busy
 @pytest.mark.parametrize("lose", [lose_by_kill, lose_in_silence, lose_two_in_a_row, lose_a_side])
+@pytest.mark.no_moves
 def test_survivors_carry_every_packet_after_a_loss(skein, machines, lose):
     """Gateways join what is left of the shell, whichever planes are lost."""
     grid = [(lat, lon) for lat in (-45, -15, 15, 45) for lon in range(-180, 180, 20)]
@@ -230,6 +231,7 @@ def test_only_the_side_that_is_up_takes_changes(skein, machines, hosts, cut_off,
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_host_that_may_be_outnumbered_refuses_events(skein, machines):
     trial = Trial(machines(2), 60).wait_for_traffic()
     trial.kill(["h0"])

@@ -41,6 +41,7 @@ def test_a_run_on_several_hosts_ends_with_the_last_application_and_replays(skein
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_an_exit_is_remembered_through_an_event_and_the_loss_of_its_host(skein, local_cluster):
     cluster = local_cluster(3)
     settings = scenario(

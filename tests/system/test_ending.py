@@ -7,6 +7,7 @@ import sys
 import tomllib
 from collections import Counter
 
+import pytest
 from support.probes import assert_promises_kept, probe_apps
 from support.program import DEGRADED, FINISHED
 from support.scenario import PLACES, endpoint, scenario
@@ -82,6 +83,7 @@ def test_packets_sent_after_a_long_quiet_grace_are_delivered_and_replayed(skein)
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
 
+@pytest.mark.no_moves
 def test_a_host_that_dies_in_the_grace_is_routed_round(skein, local_cluster):
     cluster = local_cluster(3)
     names = list(PLACES)[:6]

@@ -16,6 +16,7 @@ from test_takeover import FROZEN, STORM, finish_soon_after
 
 @pytest.mark.slow
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_one_side_of_a_partition_supplies_each_table(machines):
     trial = Trial(
         machines(3), 600, "--sync", "exact", record={"hops": True, "buckets": True}
@@ -58,6 +59,7 @@ def test_notices_end_for_a_host_that_only_another_has_lost(machines):
 @pytest.mark.slow
 @pytest.mark.faults
 @pytest.mark.parametrize("settings", [FROZEN, STORM], ids=["frozen", "among-handovers"])
+@pytest.mark.no_moves
 def test_skipped_births_are_those_of_the_whole_sky(machines, settings):
     trial = Trial(machines(3), 12, "--sync", "exact", **settings).wait_for_traffic()
     trial.cut(["h2"], ["h0", "h1"])

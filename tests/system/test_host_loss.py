@@ -11,7 +11,7 @@ from support.scenario import background_load
 from support.trial import Trial, assert_fresh_run_works
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.faults
+pytestmark = [pytest.mark.faults, pytest.mark.no_moves]
 
 STORM = {
     **background_load(packets_per_s=10_000, terminals=20_000),

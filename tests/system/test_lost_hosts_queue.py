@@ -36,6 +36,7 @@ def through_a_full_queue(host):
 
 @pytest.mark.slow
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_link_keeps_its_rate_and_order_after_a_takeover(skein, local_cluster):
     cluster = local_cluster(3)
     options = (*cluster.options, "--hosts", 3, "--sync", "exact")

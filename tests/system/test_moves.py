@@ -8,6 +8,7 @@ import pytest
 from support.program import DEGRADED, FINISHED
 from support.scenario import SHELL, background_load
 from support.trial import Trial
+from support.waiting import wait_until
 
 pytestmark = [pytest.mark.faults, pytest.mark.busy]
 
@@ -18,15 +19,19 @@ SLOW = "h2"
 EXACT = ("--sync", "exact")
 
 
+def stall_once(trial):
+    trial.machines.signal([SLOW], signal.SIGSTOP)
+    time.sleep(0.03)
+    trial.machines.signal([SLOW], signal.SIGCONT)
+    time.sleep(0.015)
+
+
 def slow_until_planes_are_to_move(trial):
     """Returns the Unix time of the move, in seconds."""
     first = trial.machines.hosts["h0"]
     while not (agreed := re.search(r"planes will move at ([\d.]+) s", first.output)):
         assert trial.run.status is None, "the run ended with no move"
-        trial.machines.signal([SLOW], signal.SIGSTOP)
-        time.sleep(0.03)
-        trial.machines.signal([SLOW], signal.SIGCONT)
-        time.sleep(0.015)
+        stall_once(trial)
     return trial.summary["start_unix_ns"] / 1e9 + float(agreed[1])
 
 
@@ -122,3 +127,30 @@ def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     changes = [change for change in result.scenario.get("changes", []) if "no_births_until" not in change]
     assert [set(change["satellites"]) for change in changes] == ([down] if down else [])
     assert result.summary["stopped"] is None
+
+
+def test_a_host_that_was_relieved_takes_only_its_endpoint_down(machines):
+    trial = Trial(machines(3), 600, *EXACT).wait_for_traffic()
+
+    def relieved():
+        hosts = trial.ask("status", "--json").json()["hosts"]
+        return [host["name"] for host in hosts if not host["satellites"]]
+
+    slow_until_planes_are_to_move(trial)
+    victim, *_ = wait_until(relieved, "the relief")
+    trial.kill([victim])
+    assert trial.ask_status_at_deadline() == {victim}
+    trial.ask("stop")
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    assert result.hosts[victim]["nodes_down"] == [trial.endpoint_of[victim]]
+    assert result.summary["takeovers"] == []
+
+
+def test_with_no_moves_a_slow_host_keeps_its_satellites(machines):
+    trial = Trial(machines(3), 4, *EXACT, "--no-moves")
+    trial.summary = trial.skein.wait_for_run_time(trial.run, 0, *trial.machines.options)
+    while time.time_ns() < trial.summary["start_unix_ns"] + 4e9:
+        stall_once(trial)
+    result = trial.finish()
+    assert result.summary["moves"] == [] and all(host["satellites"] for host in result.hosts.values())

@@ -236,6 +236,7 @@ def test_the_cache_example_draws_its_figure(skein):
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_program_on_board_carries_on_once_its_satellite_is_taken_over(machines):
     """The satellites are on all hosts, and their programs on the first."""
     trio = machines(3)

@@ -208,6 +208,7 @@ def test_a_pop_outlasts_a_gateway_on_three_hosts_and_replays_on_one(skein):
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_pop_is_still_reached_after_the_loss_of_its_satellites_host(skein, local_cluster):
     cluster = local_cluster(3)
     settings = starlink(

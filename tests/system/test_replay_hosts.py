@@ -32,6 +32,7 @@ def host_of_londons_satellite(result):
 
 @pytest.mark.faults
 @pytest.mark.parametrize("silent", ["bystander", "receiver", "sender"])
+@pytest.mark.no_moves
 def test_nothing_is_judged_from_when_a_host_fell_silent(skein, local_cluster, silent):
     cluster = local_cluster(3)
     settings = scenario(duration="6 s", isl={"rate": "1 Mbit/s"}, **background_load(5000))

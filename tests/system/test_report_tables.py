@@ -56,6 +56,7 @@ def test_choosing_a_pair_does_not_move_the_table(skein, browser):
         assert [each.location["y"] for each in rows] == tops
 
 
+@pytest.mark.no_moves
 def test_an_event_is_one_short_line(skein, browser, local_cluster):
     cluster = local_cluster(3)
     rain = {"at": "0.5 s", "until": "1 s", "region": {"lat": 51, "lon": 0, "radius": "99 km"}, "loss": "20 %"}

@@ -10,7 +10,7 @@ from support.scenario import PLACES, endpoint, scenario
 from support.trial import Trial
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.faults
+pytestmark = [pytest.mark.faults, pytest.mark.no_moves]
 
 
 def take_an_event(trial):

@@ -92,6 +92,7 @@ def test_routes_that_follow_the_load_are_repeated(skein):
     assert "synthetic digest: identical" in skein("replay", result.folder).stdout
 
 
+@pytest.mark.no_moves
 def test_the_arms_of_a_sweep_share_a_cut(skein):
     """Alone, traffic in the north would be cut otherwise."""
     groups = [{"name": "users", "count": 2000, "lat": 45, "lon": 0, "radius": "2000 km"}]

@@ -152,6 +152,7 @@ def test_a_long_timeout_rides_out_one_hosts_stall(machines):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("sync", ["exact", "loose"])
+@pytest.mark.no_moves
 def test_a_death_that_only_one_host_notices_at_once_stops_no_run(skein, machines, sync):
     cluster = machines(3)
     cluster.start()

@@ -12,6 +12,7 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.faults
 
 
+@pytest.mark.no_moves
 def test_a_lost_host_is_stopped_once_the_others_have_fallen_behind(skein, machines):
     cluster = machines(3)
     cluster.start()

@@ -75,6 +75,7 @@ def assert_a_replay_agrees_after_the_gap(trial, result):
     [("kill", FROZEN), ("cut", STORM)],
     ids=["kill-under-a-frozen-sky", "cut-among-handovers"],
 )
+@pytest.mark.no_moves
 def test_survivors_run_a_lost_hosts_satellites(machines, fault, settings):
     trial = Trial(machines(3), 600, "--sync", "exact", events=OUTAGES, **settings).wait_for_traffic()
     trial.kill(["h2"]) if fault == "kill" else cut_off(trial, "h2")
@@ -97,6 +98,7 @@ def test_survivors_run_a_lost_hosts_satellites(machines, fault, settings):
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_no_epoch_of_births_is_skipped_that_is_longer_than_the_standstill(machines):
     long_epochs = {"time": {"dilation": 1, "epoch": "7500 ms"}, "host_timeout": "1 s"}
     trial = Trial(machines(3), 8, "--sync", "exact", **long_epochs).wait_for_traffic()
@@ -107,6 +109,7 @@ def test_no_epoch_of_births_is_skipped_that_is_longer_than_the_standstill(machin
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_a_second_host_is_lost_while_the_others_agree_on_the_first(machines):
     trial = Trial(machines(5), 600, "--sync", "exact").wait_for_traffic()
     cut_off(trial, "h3")
@@ -118,6 +121,7 @@ def test_a_second_host_is_lost_while_the_others_agree_on_the_first(machines):
 
 @pytest.mark.faults
 @pytest.mark.parametrize("sync", ["exact", "loose"])
+@pytest.mark.no_moves
 def test_a_host_is_lost_as_it_takes_satellites_over(machines, sync):
     trial = Trial(machines(4), 600, "--sync", sync).wait_for_traffic()
     trial.kill(["h3"])

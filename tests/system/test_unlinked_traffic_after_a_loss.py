@@ -10,6 +10,7 @@ from support.waiting import wait_until
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
 def test_survivors_take_over_the_traffic_of_terminals_with_no_satellite(skein, local_cluster):
     cluster = local_cluster(3)
     settings = scenario(

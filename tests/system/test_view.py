@@ -142,6 +142,7 @@ def test_what_it_shows_is_what_the_result_holds(skein):
 
 @pytest.mark.alone
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.no_moves
 def test_a_lost_host_shows_within_3_s(skein, browser, local_cluster, fault):
     cluster = local_cluster(3)
     # With short epochs, its satellites would be back before the page had drawn them.

@@ -91,6 +91,9 @@ struct RunPlan {
   std::optional<FolderRules> own_scratch;
   Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.
   std::vector<HostForm> forms;        // For each host, if they have rehearsed.
+  // Only a loss changes who has a satellite, so a study of one knows beforehand which go down. It is off
+  // since a slow host then holds the rest up for good: journal/a-slow-machine.md.
+  bool no_moves = false;
 };
 
 // One host's share of the figures in a summary that only grow.

@@ -39,7 +39,7 @@ bool LocalWork::keep_records(RunTime end) {
 
 // In loose order a host does not wait for a moved plane's queues.
 std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const Progress> hosts) {
-  if (!layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
+  if (plan_.no_moves || !layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
   if (!balance_) {
     balance_.emplace(plan_, *layout_->placement.cutter,
                      Circumstances{plan_.offline, is_light(layout_->demand), peers_.mesh().is_one_machine()});

@@ -23,10 +23,12 @@ inline void add_strict_option(CLI::App& app, bool& strict) {
   app.add_flag("--strict", strict, "Take a `usable` run for `late`");
 }
 
-// --cores, --workers, --offline and --sync.
+// --cores, --workers, --offline, --no-moves and --sync.
 inline void add_engine_options(CLI::App& app, RunOptions& options) {
   add_core_options(app, options);
   app.add_flag("--offline", options.offline, "No applications and no pacing: as fast as it goes");
+  app.add_flag("--no-moves", options.no_moves,
+               "Give every host satellites and leave them there, however slow");
   app.add_option_function<std::string>(
          "--sync",
          [&options](const std::string& mode) {

@@ -56,11 +56,12 @@ Lineup audition(const HostDirectory& directory, const std::vector<HostSpec>& hos
     return watch_rehearsal(rehearser, some, spell);
   };
   std::optional<Scenario> scenario;
-  return choose_lineup(hosts, rehearse, [&](const HostSpec& host) {
+  const auto must_stay = [&](const HostSpec& host) {
     if (options.keeps_hosts) return true;
     if (!scenario) scenario = load_bundle(bundle);
     return std::ranges::count(scenario->endpoints, host.name, &Endpoint::host) > 0;
-  });
+  };
+  return choose_lineup(hosts, rehearse, must_stay, options.no_moves);
 }
 
 }  // namespace skein

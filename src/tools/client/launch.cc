@@ -265,7 +265,8 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .order = reserved.order,
                  .own_scratch = options.own_scratch,
                  .host_timeout = host_timeout_of(bundle),
-                 .forms = lineup.forms};
+                 .forms = lineup.forms,
+                 .no_moves = options.no_moves};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 
   const auto start = [&](size_t host) {

@@ -48,14 +48,14 @@ std::optional<double> network_cores_of(const Showing& showing, size_t host) {
 
 Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                      const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,
-                     const std::function<bool(const HostSpec&)>& must_stay) {
+                     const std::function<bool(const HostSpec&)>& must_stay, bool all_work) {
   Lineup lineup;
   size_t best = 0;
   for (std::vector<HostSpec> rest = hosts;
        lineup.showings.empty() || rest.size() < lineup.showings.back().hosts.size();) {
     const Showing& showing = lineup.showings.emplace_back(rehearse(rest));
     if (is_no_worse(showing, lineup.showings[best])) best = lineup.showings.size() - 1;
-    rest = without_laggards(showing, !lineup.showings[best].pace.is_kept());
+    if (!all_work) rest = without_laggards(showing, !lineup.showings[best].pace.is_kept());
   }
 
   std::map<std::string, std::string> complaints;

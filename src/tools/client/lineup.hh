@@ -27,9 +27,9 @@ struct Lineup {
 };
 
 // Rehearses on all the hosts, and again without any that hold the rest up. Those that the rest do better
-// without are left out, or else rest if they `must_stay`.
+// without are left out, or else rest if they `must_stay`. If `all_work`, it rehearses once and drops none.
 Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                      const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,
-                     const std::function<bool(const HostSpec&)>& must_stay);
+                     const std::function<bool(const HostSpec&)>& must_stay, bool all_work = false);
 
 }  // namespace skein

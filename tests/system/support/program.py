@@ -90,6 +90,7 @@ class Skein:
         self.folder = folder
         self.environment = {**os.environ, "XDG_DATA_HOME": str(folder / "data")}
         self.prefix = []  # Put before each command, to run it in other namespaces.
+        self.run_options = []  # For each run that start_run() starts.
         self._numbers = itertools.count()
         (folder / "commands").mkdir()
 
@@ -116,7 +117,7 @@ class Skein:
 
     def start_run(self, scenario, *options):
         out = self.folder / self.new_name("result")
-        argv = [*self.prefix, PROGRAM, "run", self.write(scenario), "--out", out, *options]
+        argv = [*self.prefix, PROGRAM, "run", self.write(scenario), "--out", out, *self.run_options, *options]
         run = self.spawn(argv, "run", kind=Run)
         run.out = out
         return run

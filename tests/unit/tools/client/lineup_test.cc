@@ -18,7 +18,8 @@ struct ScriptedShowing {
   int percent_behind = 0;
 };
 
-Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std::string& named = "") {
+Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std::string& named = "",
+                 bool all_work = false) {
   const auto rehearse = [&](const std::vector<HostSpec>& hosts) {
     std::string names;
     for (const HostSpec& host : hosts) names += host.name;
@@ -31,8 +32,9 @@ Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std
                            {.effort = {.span = Nanos{100}, .behind = Nanos{given.percent_behind}}});
     return showing;
   };
-  return choose_lineup({{.name = "a"}, {.name = "b"}, {.name = "c"}}, rehearse,
-                       [&](const HostSpec& host) { return host.name == named; });
+  return choose_lineup(
+      {{.name = "a"}, {.name = "b"}, {.name = "c"}}, rehearse,
+      [&](const HostSpec& host) { return host.name == named; }, all_work);
 }
 
 TEST(Lineup, TakesOneRehearsalIfAllIsWell) {
@@ -52,6 +54,13 @@ TEST(Lineup, RestsALaggardThatIsNamed) {
   const Lineup lineup = lineup_by({{"abc", {false, "b"}}, {"ac", {}}}, "b");
   EXPECT_TRUE(lineup.is_exact && lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
   EXPECT_EQ(lineup.forms.at(2).speed, 'c');
+}
+
+TEST(Lineup, OnlyNamesALaggardIfAllAreToWork) {
+  const Lineup lineup = lineup_by({{"abc", {false, "b", Laggard::Fault::kStalls}}}, "", true);
+  EXPECT_TRUE(lineup.is_exact && !lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
+  EXPECT_THAT(lineup.left_out, IsEmpty());
+  EXPECT_EQ(lineup.notes.size(), 1);
 }
 
 TEST(Lineup, TriesWithoutAHostThatSeemsNeededBeforeItGivesUpExactOrder) {
