@@ -8,46 +8,68 @@ for each real packet, and `cores us` is all that the cores did. Packets include 
 """
 
 import argparse
+import itertools
 import json
 import os
 import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from harness import scenario
 from harness.table import Table, percent
 from harness.trial import environment
 
 START_S = 0.5
+IPERF = "iperf3 --client {server} --reverse --time 0"
+# Each is a server's command and a user's. QUIC needs Debian's ngtcp2-server and ngtcp2-client.
+TRAFFIC = {
+    "tcp": ("iperf3 --server", IPERF),
+    "quic": (
+        "/usr/sbin/gtlsserver --quiet --cc=bbr --max-dyn-length=100G 0.0.0.0 4433 key.pem certificate.pem",
+        "gtlsclient --quiet {server} 4433 https://{server}/100000000000",
+    ),
+    "small": ("iperf3 --server", IPERF + " --udp --length 72 --bitrate {small_bps}"),
+}
+SMALL_PAYLOAD_BITS = 8 * 72
 
 
 class Outcome(NamedTuple):
-    verdict: str
-    packets: int
-    late: int
-    error_p99_ns: int
-    bytes_down: int
+    summary: dict[str, Any]
     threads: int
-    thread_s: float
     cores_s: float
+    bytes_down: int = 0
+    round_trip_ns: float = 0
 
 
-def downloads(flows: int, seconds: float, congestion_control: str) -> scenario.Scenario:
+def downloads(flows: int, traffic: str, given: argparse.Namespace) -> scenario.Scenario:
     """Without `count`, so that older releases can run it."""
-    download = "iperf3 --client server-{} --reverse --time 0"
+    serve, download = TRAFFIC[traffic]
+    small_bps = given.small_per_s * SMALL_PAYLOAD_BITS
     numbers = range(flows)
     return {
-        "duration": f"{START_S + seconds} s",
+        "duration": f"{START_S + given.seconds} s",
         "presets": ["starlink-gen1", "starlink"],
-        "endpoint": {"congestion_control": congestion_control},
+        "endpoint": {"congestion_control": given.congestion_control},
         "gateways": [{"name": "gateway", "lat": 50, "lon": 9}],
         "endpoints": [{"name": f"server-{n}", "gateway": "gateway"} for n in numbers]
         + [{"name": f"user-{n}", "lat": 50, "lon": 8 - n / flows} for n in numbers],
-        "apps": [{"on": f"server-{n}", "command": "iperf3 --server"} for n in numbers]
-        + [{"on": f"user-{n}", "start": f"{START_S} s", "command": download.format(n)} for n in numbers],
+        "apps": [{"on": f"server-{n}", "command": serve} for n in numbers]
+        + [
+            {
+                "on": f"user-{n}",
+                "start": f"{START_S} s",
+                "command": download.format(server=f"server-{n}", small_bps=small_bps),
+            }
+            for n in numbers
+        ],
     }
+
+
+def make_certificate(folder: Path) -> None:
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=server -keyout key.pem -out certificate.pem"
+    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
 
 
 def idle_seconds() -> float:
@@ -68,84 +90,95 @@ def forwarding_threads(process: int) -> int:
     return count
 
 
-def bytes_to_users(result: Path) -> int:
+def read_packets(result: Path) -> tuple[int, float]:
+    """The bytes that reached users, and the sum of the two ways' mean delays as the applications met them."""
+    bytes_down, packets, delays_ns = 0, [0, 0], [0, 0]
     with (result / "packets.csv").open() as file:
-        rows = (line.split(",", 11) for line in file)
-        return sum(int(row[6]) for row in rows if row[10] == "delivered" and row[2].startswith("user"))
+        names = next(file).rstrip().split(",")
+        to, size, fate, sent, released = map(names.index, ("to", "bytes", "fate", "sent_ns", "released_ns"))
+        for row in (line.split(",", 11) for line in file):
+            if row[fate] != "delivered":
+                continue
+            is_down = row[to].startswith("user")
+            bytes_down += is_down * int(row[size])
+            packets[is_down] += 1
+            delays_ns[is_down] += int(row[released]) - int(row[sent])
+    return bytes_down, sum(total / max(count, 1) for total, count in zip(delays_ns, packets))
 
 
-def run(program: Path, file: Path, seconds: float, options: list[str]) -> Outcome:
+def run(program: Path, file: Path, given: argparse.Namespace) -> Outcome:
+    options = ["--cores", given.cores] if given.cores else []
+    options += [f"--set={setting}" for setting in given.set]
     with tempfile.TemporaryDirectory() as folder:
         result = Path(folder) / "result"
+        options += ["--out", str(result)] if given.tables else []
         with subprocess.Popen(
-            [program, "run", file, "--out", result, *options],
+            [program.resolve(), "run", file, "--json", *options],
             env=environment(Path(folder)),
             stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
+            stderr=subprocess.PIPE,
             text=True,
         ) as client:
-            if not any("has started" in line for line in client.stdout or ()):
+            if not any("has started" in line for line in client.stderr or ()):
                 raise SystemExit(f"{program} did not start {file}")
             time.sleep(START_S)
             idle_s = idle_seconds()
-            time.sleep(seconds / 2)
+            time.sleep(given.seconds / 2)
             threads = forwarding_threads(client.pid)
-            time.sleep(seconds / 2)
-            cores_s = len(os.sched_getaffinity(0)) * seconds - (idle_seconds() - idle_s)
-            client.communicate()
-        summary = json.loads((result / "summary.json").read_text())
-        real, waits = summary["real"], summary["hosts"][0]["waits"]
-        return Outcome(
-            "failed" if any(app["failed"] for app in summary["apps"]) else summary["verdict"],
-            real["delivered"],
-            real["late"],
-            real["error_p99_ns"],
-            bytes_to_users(result),
-            threads,
-            threads * waits["mean_load"] * waits["span_ns"] / 1e9,
-            cores_s,
-        )
+            time.sleep(given.seconds / 2)
+            cores_s = len(os.sched_getaffinity(0)) * given.seconds - (idle_seconds() - idle_s)
+            summary = json.loads(client.communicate()[0])
+        return Outcome(summary, threads, cores_s, *(read_packets(result) if given.tables else (0, 0)))
+
+
+def figures(got: Outcome, seconds: float) -> list[object]:
+    summary = got.summary
+    real, waits = summary["real"], summary["hosts"][0]["waits"]
+    packets = real["delivered"]
+    thread_s = got.threads * waits["mean_load"] * waits["span_ns"] / 1e9
+    verdict = summary["verdict"] + (f": {summary['blame']['cause']}" if summary["blame"] else "")
+    return [
+        f"{8e-6 * got.bytes_down / seconds:.0f}" if got.bytes_down else "-",
+        f"{got.round_trip_ns / 1e6:.1f}" if got.round_trip_ns else "-",
+        f"{packets / 1e3 / seconds:.0f}",
+        got.threads,
+        *(f"{1e6 * each / packets:.1f}" for each in (thread_s, got.cores_s)),
+        percent(real["late"], packets),
+        real["error_p99_ns"] // 1000,
+        f"{waits['stolen_ns'] / 1e9:.1f}",
+        "failed" if any(app["failed"] for app in summary["apps"]) else verdict,
+    ]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("programs", type=Path, nargs="+")
     parser.add_argument("--flows", type=int, nargs="+", default=[8])
+    parser.add_argument("--traffic", choices=TRAFFIC, nargs="+", default=["tcp"])
+    parser.add_argument("--small-per-s", type=int, default=15_000, help="100 B datagrams in a `small` flow")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--congestion-control", default="bbr")
+    parser.add_argument("--congestion-control", default="bbr", help="of TCP")
+    parser.add_argument("--tables", action="store_true", help="read packets.csv for rates and round trips")
     parser.add_argument("--cores", help="as for skein run")
     parser.add_argument("--set", action="append", default=[], help="likewise")
     given = parser.parse_args()
-    options = ["--cores", given.cores] if given.cores else []
-    options += [f"--set={setting}" for setting in given.set]
-    heads = (
-        "skein",
-        "flows",
-        "seed",
-        "Mbit/s",
-        "k/s",
-        "threads",
-        "thread us",
-        "cores us",
-        "late    ",
-        "p99 us",
+    table = Table(
+        *("skein", "traffic", "flows", "seed", "Mbit/s", "trip ms", "k/s ", "threads", "thread us"),
+        *("cores us", "late    ", "p99 us", "stolen s", "verdict"),
     )
-    table = Table(*heads, "verdict")
-    with tempfile.TemporaryDirectory() as folder:
-        for flows in given.flows:
-            settings = downloads(flows, given.seconds, given.congestion_control)
-            for seed in range(given.first_seed, given.first_seed + given.runs):
-                file = scenario.write({"seed": seed, **settings}, Path(folder) / "downloads.toml")
-                for number, program in enumerate(given.programs):
-                    got = run(program, file, given.seconds, options)
-                    rates = (
-                        f"{each / given.seconds:.0f}" for each in (8e-6 * got.bytes_down, got.packets / 1e3)
-                    )
-                    costs = (f"{1e6 * each / got.packets:.1f}" for each in (got.thread_s, got.cores_s))
-                    lateness = percent(got.late, got.packets), got.error_p99_ns // 1000
-                    table.add(number, flows, seed, *rates, got.threads, *costs, *lateness, got.verdict)
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        if "quic" in given.traffic:
+            make_certificate(folder)
+        seeds = range(given.first_seed, given.first_seed + given.runs)
+        for traffic, flows, seed in itertools.product(given.traffic, given.flows, seeds):
+            file = scenario.write(
+                {"seed": seed, **downloads(flows, traffic, given)}, folder / "downloads.toml"
+            )
+            for number, program in enumerate(given.programs):
+                table.add(number, traffic, flows, seed, *figures(run(program, file, given), given.seconds))
 
 
 if __name__ == "__main__":
