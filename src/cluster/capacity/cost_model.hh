@@ -23,7 +23,8 @@ struct HostRoom {
 
   std::string name;
   unsigned cores = 1;
-  bool is_pinned = false;  // By --cores, which keeps applications elsewhere.
+  bool is_pinned = false;    // By --cores, which keeps applications elsewhere.
+  unsigned other_cores = 0;  // Then its share of the machine's other cores.
   unsigned hosts_on_machine = 1;
   unsigned workers = 0;  // From --workers.
   bool offline = false;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/capacity/phases.hh"
+#include "cluster/capacity/real_load.hh"
 #include "cluster/capacity/sample_advice.hh"
 #include "model/routing/load_balancer.hh"
 #include "model/topology/cells.hh"
@@ -261,6 +262,17 @@ Json cells_json(const Network& network, const Demand& demand) {
   return cells;
 }
 
+Json real_json(const Preview& preview) {
+  const std::optional<RealLoad> load =
+      estimate_real_load(preview.network.scenario(), preview.placement, preview.rooms, preview.needs);
+  if (!load) return {};
+  return {{"downloads", load->downloads},
+          {"packets_per_s", std::round(load->packets_per_s)},
+          {"forwarding_cores", load->forwarding_cores},
+          {"application_cores", load->application_cores},
+          {"most_downloads", load->most_downloads}};
+}
+
 Json fit_json(const Fit& fit, double scale) {
   return {{"fits", fit.fits()},
           {"problems", fit.problems},
@@ -366,6 +378,7 @@ Json preview_json(const Preview& preview, double scale) {
       {"busiest_satellites", hot_spots_json(network, found.satellites)},
       {"link_state_cores", found.link_state_cores},
       {"needs", hosts},
+      {"real", real_json(preview)},
       {"fit", fit_json(preview.fit, scale)}};
 }
 

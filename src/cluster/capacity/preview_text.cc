@@ -221,6 +221,16 @@ Lines needs(const Json& hosts) {
   return lines;
 }
 
+Lines real(const Json& load) {
+  if (load.is_null()) return {};
+  return {
+      fmt::format("{} at full rate, one for each terminal, would be {} packets/s",
+                  counted(load["downloads"], "download"), amount(load["packets_per_s"])),
+      fmt::format("that takes {:.1f} more cores to forward, and {:.1f} for applications; about {} would fit",
+                  load["forwarding_cores"].get<double>(), load["application_cores"].get<double>(),
+                  counted(load["most_downloads"], "such download"))};
+}
+
 Lines verdict(const Json& preview) {
   const Json& fit = preview["fit"];
   Lines lines = fit["problems"];
@@ -228,6 +238,10 @@ Lines verdict(const Json& preview) {
     lines = {fit["headroom"].is_null() ? "yes"
                                        : fmt::format("yes, with room for {:g} times its synthetic traffic",
                                                      fit["headroom"].get<double>())};
+    if (const Json& load = preview["real"]; !load.is_null() && load["most_downloads"] < load["downloads"])
+      lines.push_back(fmt::format("but not if more than about {} of its {} download at full rate at once",
+                                  load["most_downloads"].get<unsigned>(),
+                                  counted(load["downloads"], "terminal")));
   } else {
     lines.insert(lines.begin(), "no; " + text_of(fit["remedy"]));
   }
@@ -259,6 +273,7 @@ std::string preview_text(const Json& preview) {
   text += headed("satellites", hot_spots(preview["busiest_satellites"]));
   text += headed("sample", sample(preview));
   text += headed("needs", needs(preview["needs"]));
+  text += headed("real", real(preview["real"]));
   text += headed("fits", verdict(preview));
   return text;
 }

@@ -21,7 +21,6 @@ constexpr double kPacketsWorthSpinning = 2e5;
 // Applications' packets cost less on one thread than spread over all: see journal/real-time-gap.md. With
 // fewer threads than this, too much would be lost where they send few.
 constexpr unsigned kThreadsWorthATaskCore = 12;
-constexpr unsigned kCoresWorthDividing = 4;
 // Steering adds 0.1 ms to a round trip, and cannot begin during a run. So it is for hosts whose edge could
 // need more threads than they have, or than this. See journal/downloads-on-four-cores.md.
 constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;

@@ -9,6 +9,8 @@
 namespace skein {
 
 inline constexpr unsigned kMaxWorkers = 128;
+// Between forwarding and applications, if those could overload the edge.
+inline constexpr unsigned kCoresWorthDividing = 4;
 inline constexpr const char* kForwardingThreadName = "skein-worker";
 
 // How a host spends its cores.

@@ -52,9 +52,11 @@ std::vector<HostRoom> rooms_of_chosen(const ChosenHosts& chosen, const RunOption
     const RunPlan& share = shares[rooms.size()];
     const auto neighbours = static_cast<double>(std::ranges::count(hosts, machine_of(host), machine_of));
     const size_t cores = share.cores.empty() ? hardware.cores : share.cores.size();
+    const double others = hardware.cores - static_cast<double>(options.cores.size());
     rooms.push_back({.name = host.name,
                      .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
                      .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
+                     .other_cores = static_cast<unsigned>(std::max(others, 0.0) / neighbours),
                      .hosts_on_machine = share.hosts_sharing_cores,
                      .workers = options.workers,
                      .offline = options.offline,

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/cgroup.hh"
@@ -49,6 +50,29 @@ TEST(Fit, AdvisesASampleThatFitsAndIsAllowed) {
   const Fit managed = preview_of({{"isl.discipline=codel"}, 300}, rooms).fit;
   EXPECT_FALSE(managed.sample);
   EXPECT_THAT(managed.remedy(), HasSubstr("tail_drop"));
+}
+
+TEST(Fit, CountsADownloadForEachTerminalAndSaysHowManyFit) {
+  const auto checked = [](unsigned terminals, unsigned cores, unsigned other_cores, double scale = 1) {
+    HostRoom room = room_with(cores);
+    room.other_cores = other_cores;
+    const std::string endpoints = fmt::format(
+        R"(endpoints=[{{name="s",gateway="g"}},{{name="u",count={},lat=40,lon=1,down_rate="120 Mbit/s"}}])",
+        terminals);
+    return preview_json(preview_of({{endpoints}, scale}, {room}), scale);
+  };
+  const auto most = [&](auto... given) -> unsigned { return checked(2, given...)["real"]["most_downloads"]; };
+  const auto two = checked(2, 4, 4);
+  EXPECT_EQ(two["real"]["downloads"], 2);
+  EXPECT_EQ(two["real"]["packets_per_s"], 2 * 14'000);
+  EXPECT_THAT(preview_text(two), testing::Not(HasSubstr("but not if")));
+  EXPECT_THAT(preview_text(checked(200, 4, 4)),
+              HasSubstr(fmt::format("but not if more than about {} of its 200 terminals", most(4, 4))));
+  EXPECT_GT(most(8, 8), most(4, 4));
+  EXPECT_LT(most(8, 1), most(8, 8));
+  EXPECT_LT(most(8, 0), most(8, 8));
+  EXPECT_LT(most(4, 8, 100.0), most(4, 8));
+  EXPECT_TRUE(preview_json(preview_of({}), 1)["real"].is_null());
 }
 
 TEST(Fit, ALightLoadFitsOneWorker) {
