@@ -185,6 +185,9 @@ struct Totals {
   uint64_t real_slipped = 0;       // Among real_late: those that loose order touched.
   uint64_t synthetic_skipped = 0;  // Births that were left out after a loss, and so are not offered.
   uint64_t synthetic_looped = 0, synthetic_dead_next_hop = 0;  // Among no_link, by Detail.
+  // Among real_late: those that waited longer for their endpoints' cores than for skein, and others that
+  // waited for a transmitter that was busy all the while.
+  uint64_t real_late_at_endpoints = 0, real_late_in_bursts = 0;
 
   Totals& operator+=(const Totals& other);
 };

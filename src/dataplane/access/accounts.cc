@@ -61,6 +61,18 @@ void Accounts::deliver(const RealPacket& packet, RunTime released, uint8_t joine
   close(delivery_of(packet, released, joined));
 }
 
+// A lag is a wait on the sender's core, between the kernel's stamp and the ring.
+void Accounts::note_why_late(const RealPacket& packet, RunTime stalled_until, RunTime written,
+                             RunTime released) noexcept {
+  const Nanos for_skein = written - packet.time, for_endpoints = packet.entry.lag + (released - written);
+  if (for_skein + for_endpoints <= kLateAfter) return;
+  if (for_endpoints > for_skein) {
+    ++late_at_endpoints_;
+  } else if (packet.time > stalled_until) {
+    ++late_in_bursts_;
+  }
+}
+
 // Reads the counters in the reverse of the order in which they are incremented, so that no subtotal is seen
 // to exceed its total.
 Totals Accounts::totals() const {
@@ -68,6 +80,8 @@ Totals Accounts::totals() const {
   totals.releases.max_late = max_late_;
   totals.releases.late = late_releases_;
   totals.real_slipped = slipped_;
+  totals.real_late_at_endpoints = late_at_endpoints_;
+  totals.real_late_in_bursts = late_in_bursts_;
   totals.real_late_drops = late_drops_;
   totals.real_late = late_;
   totals.emulator_drops = emulator_drops_;

@@ -31,6 +31,10 @@ class Accounts {
   void expire(const RealPacket& packet) noexcept;
   // It was due at packet.time. `joined` is as in Ending.
   void deliver(const RealPacket& packet, RunTime released, uint8_t joined = 0) noexcept;
+  // After that. It was handed to the kernel at `written`, by a transmitter that had last stood still until
+  // `stalled_until`.
+  void note_why_late(const RealPacket& packet, RunTime stalled_until, RunTime written,
+                     RunTime released) noexcept;
   // For a packet whose buffer has gone before its fate was known.
   void close(const Ending& ending) noexcept;
 
@@ -46,6 +50,7 @@ class Accounts {
   alignas(64) std::atomic<uint64_t> delivered_{0};
   std::atomic<uint64_t> queue_full_{0}, no_link_{0}, host_lost_{0}, emulator_drops_{0};
   std::atomic<uint64_t> late_releases_{0}, late_{0}, late_drops_{0}, slipped_{0};
+  std::atomic<uint64_t> late_at_endpoints_{0}, late_in_bursts_{0};
   std::atomic<Nanos> max_late_{Nanos{0}};
 };
 

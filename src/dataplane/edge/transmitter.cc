@@ -193,6 +193,9 @@ RunTime Transmitter::time_handed_over(const PacketSender& sender, RunTime began,
 
 void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run,
                             RunTime written, std::shared_ptr<NeighbourSearch> search) {
+  const RunTime idle_since =
+      std::max(std::exchange(last_written_, written), tick_.first_from(ready.front()->time));
+  if (written - idle_since > kLateAfter / 2) stalled_until_ = written;
   await_taking(place,
                {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written, std::move(search)});
   for (size_t left = run.size(); left > 0; --left, ready.pop_front())
@@ -263,6 +266,7 @@ void Transmitter::record_releases(Destination& destination, size_t sends) {
       const RunTime released = std::min(send.released, std::max(packet.time, setup_.clock.skips_from()));
       send.search ? send.search->add(packet, released, joined)
                   : setup_.accounts.deliver(packet, released, joined);
+      setup_.accounts.note_why_late(packet, stalled_until_, send.written, released);
       if (setup_.pcap == nullptr) continue;
       const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
       setup_.pcap->capture(endpoint, released, packet.bytes());

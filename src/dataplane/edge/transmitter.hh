@@ -104,6 +104,8 @@ class Transmitter final : public Task {
   std::atomic<bool> has_answers_{false};
   alignas(64) std::deque<Destination> destinations_;
   TimerTree timers_;
+  RunTime last_written_ = RunTime::min();
+  RunTime stalled_until_ = RunTime::min();  // When it last ended a long pause with a packet due.
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
   std::vector<size_t> with_untaken_;                        // Places in `destinations_`.

@@ -91,7 +91,11 @@ class Inquiry {
                   -1e3 * to_seconds(left))};
     }
     const Nanos own = slowest.late_waits.for_itself();
-    if (own > Nanos{0} && own >= longest_ - own_) return blame(slowest, chief_cause(slowest), own);
+    const bool is_own = own > Nanos{0} && own >= longest_ - own_;
+    if (is_mostly_at_the_edge() &&
+        (is_own || longest_ == Nanos{0} || 2 * totals_.real_late_at_endpoints > totals_.real_late))
+      return blame_edge(host_with_most([](const HostFacts& host) { return host.latest.totals.real_late; }));
+    if (is_own) return blame(slowest, chief_cause(slowest), own);
     if (longest_ > Nanos{0} || !is_in_order(totals_)) return blame_network();
     if (const HostFacts& host = host_with_most(&HostFacts::epochs_late); host.epochs_late > 0) {
       return {Cause::kLinkState, name(host),
@@ -121,6 +125,43 @@ class Inquiry {
   }
   std::string name(const HostFacts& host) const { return std::string(host_name(header_, host.host)); }
   bool is_alone() const { return header_.hosts.size() == 1; }
+
+  // A real packet's release is the last of its hops. An engine that is behind makes the others late too.
+  bool is_mostly_at_the_edge() const {
+    return header_.format >= 9 && is_in_order(totals_) && 2 * totals_.real_late > totals_.releases.late;
+  }
+
+  Blame blame_edge(const HostFacts& host) const {
+    const Totals& totals = host.latest.totals;
+    const auto say = [&](Cause cause, uint64_t packets, std::string_view why) {
+      return Blame{cause, name(host),
+                   fmt::format("{:.0f}% of the late real packets on {} {}",
+                               100 * static_cast<double>(packets) / static_cast<double>(totals.real_late),
+                               name(host), why)};
+    };
+    const uint64_t at_endpoints = totals.real_late_at_endpoints, by_skein = totals.real_late - at_endpoints;
+    if (at_endpoints > by_skein) {
+      return say(Cause::kApplications, at_endpoints,
+                 "waited for the cores that run their endpoints' network stacks. Send fewer, leave the "
+                 "applications more cores, or stop other work.");
+    }
+    if (was_full_when_late(host))
+      return say(Cause::kLoad, by_skein, "waited for skein, " + explain_load(host));
+    if (2 * totals.real_late_in_bursts > by_skein)
+      return say(Cause::kLoad, totals.real_late_in_bursts,
+                 "came in bursts that skein could not send in time. Send fewer, or add cores.");
+    const uint64_t stalled = by_skein - totals.real_late_in_bursts;
+    if (surely_stolen(host.waits) > Nanos{0} &&
+        accounts_for(surely_stolen(host.waits), totals.releases.max_late))
+      return say(Cause::kHypervisor, stalled,
+                 "waited for threads whose cores the hypervisor had taken. Use another machine.");
+    if (host.waits.crowded > Nanos{0} && accounts_for(host.waits.crowded, totals.releases.max_late))
+      return say(Cause::kApplications, stalled,
+                 fmt::format("waited for threads that applications kept from their cores. {}", kForCrowding));
+    return say(
+        Cause::kStalls, stalled,
+        "waited for a thread that was not run. Stop other work on its machine; `skein doctor` finds stalls.");
+  }
 
   Blame blame(const HostFacts& host, Cause cause, Nanos held_for) const {
     const std::string what =
@@ -166,10 +207,8 @@ class Inquiry {
             ms(waits.stolen_from_threads), ms(lateness),
             is_alone() ? "Use another machine." : "Leave it out.");
       case Cause::kApplications:
-        return fmt::format(
-            "and its applications kept its threads from their cores for {:.0f} ms. Give "
-            "`--cores` some cores and leave the rest to the applications.",
-            ms(waits.crowded));
+        return fmt::format("and its applications kept its threads from their cores for {:.0f} ms. {}",
+                           ms(waits.crowded), kForCrowding);
       case Cause::kLinkState:
         return fmt::format("waiting for link state. {}", kForLinkState);
       case Cause::kEdge:
@@ -210,6 +249,8 @@ class Inquiry {
     return blame(far, is_robbed ? Cause::kHypervisor : Cause::kNetwork, held_for);
   }
 
+  static constexpr std::string_view kForCrowding =
+      "Give `--cores` some cores and leave the rest to the applications.";
   static constexpr std::string_view kForLinkState = "Give it more cores, or lengthen `time.epoch`.";
 
   const RunHeader& header_;

@@ -111,6 +111,32 @@ TEST(Blame, ThreadsThatWereFullWhileRealPacketsWereLateAreTheCause) {
   }
 }
 
+// Ten real packets are late. The engine, with little to do, waits for 12 ms.
+Blame blame_of_edge(uint64_t at_endpoints, uint64_t in_bursts, Waits waits = {}, uint64_t late_hops = 3) {
+  FakeRun run(1);
+  FakeRun::Host& host = run.hosts[0];
+  for (int packet = 0; packet < 10; ++packet) run.deliver(run.enter(0, 0, at_ms(500 + packet)), 5ms);
+  host.totals.releases = {.total = 100, .late = 10 + late_hops, .max_late = 5ms};
+  host.totals.real_late_at_endpoints = at_endpoints;
+  host.totals.real_late_in_bursts = in_bursts;
+  waits.time = at_ms(1000), waits.span = 1s, waits.behind = waits.for_link_state = 12ms;
+  host.add(waits);
+  run.end_all();
+  return run.merge().blame.value();
+}
+
+TEST(Blame, RealPacketsThatWereLateWhereHopsWereNotNameWhatTheyWaitedFor) {
+  EXPECT_THAT(blame_of_edge(6, 4).text,
+              testing::StartsWith("60% of the late real packets on h0 waited for the cores"));
+  EXPECT_EQ(blame_of_edge(6, 4, {.busiest_load = 0.9}).cause, Cause::kApplications);
+  EXPECT_EQ(blame_of_edge(4, 4).cause, Cause::kLoad);
+  EXPECT_EQ(blame_of_edge(4, 2).cause, Cause::kStalls);
+  EXPECT_EQ(blame_of_edge(4, 2, {.stolen_from_threads = 60ms}).cause, Cause::kStalls);
+  EXPECT_EQ(blame_of_edge(4, 2, {.stolen_from_threads = 200ms}).cause, Cause::kHypervisor);
+  EXPECT_EQ(blame_of_edge(4, 2, {.crowded = 20ms}).cause, Cause::kApplications);
+  EXPECT_EQ(blame_of_edge(6, 4, {}, 20).cause, Cause::kLinkState);
+}
+
 TEST(Blame, AdvisesASampleOnlyIfOneIsAllowedThatWouldDo) {
   const auto advice = [](double sample, double least) {
     FakeRun run(1,
