@@ -84,6 +84,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [No new hop engine](no-new-hop-engine.md) | Four designs that lost, and what is left in work that is done once a packet |
 | [A lead, and a front for the real packets](a-lead.md) | Ten kinds of front, what was built, its error and its cost |
 | [Choosing hot buckets](hot-buckets.md) | Seven rules, their errors and their cost, and three seeds against the exact model |
+| [A front that keeps time](a-light-front.md) | Where its time went, and what each change gained |
 
 ## Endpoints and applications
 
