@@ -66,8 +66,8 @@ inline auto fields(RunHeader& r) {
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
-                  r.has_controller, r.fleets, r.apps, r.least_sample, r.background.sample, r.background.lead,
-                  r.background.slack);
+                  r.has_controller, r.fleets, r.apps, r.least_sample, r.allows_lead, r.background.sample,
+                  r.background.lead, r.background.slack);
 }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);

@@ -64,7 +64,8 @@ struct RunHeader {
   std::vector<std::string> fleets;  // Their names. Parts before format 7 have none.
   std::vector<AppPlace> apps;       // Those that are to run. Parts before format 8 have none.
   Background background;
-  double least_sample = 1;  // That the scenario allows, if one would spare most of its work.
+  double least_sample = 1;   // That the scenario allows, if one would spare most of its work.
+  bool allows_lead = false;  // The scenario has synthetic traffic, and nothing that a lead refuses.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };

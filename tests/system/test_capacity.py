@@ -281,6 +281,22 @@ def test_check_says_when_fewer_machines_would_do(skein):
     )
 
 
+def test_check_advises_a_lead_to_applications_under_a_load_that_only_just_fits(skein):
+    cluster = skein.folder / "cluster.toml"
+    skein("cluster", "init", cluster, "192.0.2.1")  # Nothing connects to it.
+    note_speed(skein, 20)
+    settings = scenario(apps=[{"on": "london", "command": "true"}], **background_load(200_000))
+    most = check(skein, settings, "--cluster", cluster)["fit"]["most_scale"]
+
+    def advises(share, **more):
+        options = ("--cluster", cluster, "--scale", most * share)
+        return check(skein, {**settings, **more}, *options)["fit"]["advises_lead"]
+
+    assert [advises(share) for share in (0.1, 0.8, 1.5)] == [False, True, False]
+    assert not advises(0.8, background={"lead": "1 s"})
+    assert not advises(0.8, record={"loads": True})
+
+
 def test_a_run_advises_one_host_and_can_take_one_of_a_cluster(skein, local_cluster):
     settings, options = scenario(duration="1 s"), local_cluster(3).options
     sharded = skein.start_run(settings, *options)

@@ -135,6 +135,12 @@ def test_a_late_run_shows_its_stall(skein, browser):
     assert drawn_top(browser.export("Late releases"), BLUE, "stroke") > 1
 
 
+def test_a_run_with_a_lead_shows_what_was_left_of_it(skein, browser):
+    settings = scenario(duration="2 s", apps=[PING], background={"lead": "3 s"}, **background_load())
+    open_report(browser, skein.run(settings))
+    assert 0 < drawn_top(browser.export("Lead left"), BLUE, "stroke")
+
+
 def test_a_degraded_run_shows_the_lost_host(skein, browser, local_cluster):
     cluster = local_cluster(3)
     # Only a packet that is inside a host when it dies is unconfirmed. The delay always keeps some there.

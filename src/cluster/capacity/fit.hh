@@ -18,6 +18,7 @@ struct Fit {
   // If `headroom` is below 1: as in SampleAdvice.
   std::optional<double> sample;
   std::string obstacle;
+  bool advises_lead = false;  // It fits, but so closely that bursts and stalls may make real packets late.
 
   bool fits() const { return problems.empty(); }
   // The highest --scale that fits, rounded down to two figures, given the present one.

@@ -9,6 +9,7 @@
 #include "cluster/capacity/real_load.hh"
 #include "cluster/capacity/sample_advice.hh"
 #include "model/routing/load_balancer.hh"
+#include "model/scenario/read_lead.hh"
 #include "model/topology/cells.hh"
 #include "model/traffic/least_sample.hh"
 #include "results/merge/describe.hh"
@@ -278,6 +279,7 @@ Json fit_json(const Fit& fit, double scale) {
           {"problems", fit.problems},
           {"remedy", fit.fits() ? Json{} : Json(fit.remedy())},
           {"sample", fit.sample ? Json(*fit.sample) : Json{}},
+          {"advises_lead", fit.advises_lead},
           {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))},
           {"headroom", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(1))}};
 }
@@ -311,6 +313,12 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
 void Preview::judge_again() {
   needs = estimate_needs(network, demand, placement, found, rooms);
   fit = judge_fit(found, rooms, needs);
+  // Up to this headroom, the benchmarks were often late without one: journal/a-lead.md.
+  constexpr double kEasyHeadroom = 2.5;
+  const Scenario& scenario = network.scenario();
+  fit.advises_lead = fit.headroom >= 1 && !rooms.front().offline && !scenario.apps.empty() &&
+                     !scenario.background.has_lead() && !why_no_lead(scenario) &&
+                     std::ranges::min(needs, {}, &HostNeeds::work_headroom).work_headroom < kEasyHeadroom;
   if (fit.headroom == 0 || fit.headroom >= 1) return;
   SampleAdvice advice{network, demand, fit.headroom};
   fit.sample = advice.sample;

@@ -245,6 +245,8 @@ Lines verdict(const Json& preview) {
   } else {
     lines.insert(lines.begin(), "no; " + text_of(fit["remedy"]));
   }
+  if (fit["advises_lead"])
+    lines.emplace_back("bursts and stalls may make real packets late: `--set background.lead=1s` hides them");
   if (const Json fewer = fit.value("fewer_hosts", Json{}); !fewer.is_null())
     lines.push_back(fewer_hosts_advice(fewer, preview["needs"].size()));
   if (!preview["needs"].front()["measured"] && !fit["most_scale"].is_null())

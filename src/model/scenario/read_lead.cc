@@ -52,23 +52,25 @@ void read_lead(Section& section, Background& background) {
   background.hot = section.quantity("hot", kShares, "80 %");
 }
 
-void check_lead(Reading& reading) {
-  const Scenario& scenario = reading.scenario;
-  if (!scenario.background.has_lead()) return;
-  const auto refuse_if = [&](bool is_used, std::string_view why) {
-    if (is_used)
-      throw InputError(fmt::format("{}: background.lead: {}; run without one of the two",
-                                   reading.top.origin("background"), why));
-  };
+std::optional<std::string_view> why_no_lead(const Scenario& scenario) {
   const auto backs_off = [](const Traffic& traffic) { return traffic.users && traffic.users->backs_off(); };
-  refuse_if(std::ranges::any_of(scenario.traffic, backs_off),
-            "users that back off cannot run ahead and still yield to real flows");
-  refuse_if(!scenario.cells.empty(), "a cell's members take turns, so some cannot run ahead of the others");
-  refuse_if(scenario.control.has_controller(), "a controller would measure no real packet's load");
-  refuse_if(scenario.control.records_loads, "record.loads would have no real packet's load");
-  refuse_if(scenario.record_buckets, "record.buckets would lack the background at cold buckets");
-  refuse_if(scenario.handover.by_apps, "handover.by_apps would take a whole lead to act");
-  refuse_if(scenario.background.sample < 1, "it has not been checked with background.sample");
+  if (std::ranges::any_of(scenario.traffic, backs_off))
+    return "users that back off cannot run ahead and still yield to real flows";
+  if (!scenario.cells.empty()) return "a cell's members take turns, so some cannot run ahead of the others";
+  if (scenario.control.has_controller()) return "a controller would measure no real packet's load";
+  if (scenario.control.records_loads) return "record.loads would have no real packet's load";
+  if (scenario.record_buckets) return "record.buckets would lack the background at cold buckets";
+  if (scenario.handover.by_apps) return "handover.by_apps would take a whole lead to act";
+  if (scenario.background.sample < 1) return "it has not been checked with background.sample";
+  return std::nullopt;
+}
+
+void check_lead(Reading& reading) {
+  if (!reading.scenario.background.has_lead()) return;
+  if (const std::optional<std::string_view> why = why_no_lead(reading.scenario)) {
+    throw InputError(fmt::format("{}: background.lead: {}; run without one of the two",
+                                 reading.top.origin("background"), *why));
+  }
 }
 
 }  // namespace skein

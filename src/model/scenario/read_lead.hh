@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -7,7 +10,9 @@ namespace skein {
 // The keys of [background] that concern a lead.
 void read_lead(Section& section, Background& background);
 void read_talking_pairs(Reading& reading, Section& section);
-// Refuses what a lead would get wrong. Call it once all else is read.
+// What a lead would get wrong in the scenario, if anything.
+std::optional<std::string_view> why_no_lead(const Scenario& scenario);
+// Refuses that. Call it once all else is read.
 void check_lead(Reading& reading);
 
 }  // namespace skein

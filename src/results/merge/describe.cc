@@ -1,5 +1,6 @@
 #include "results/merge/describe.hh"
 
+#include "model/scenario/read_lead.hh"
 #include "model/scenario/sample.hh"
 #include "results/merge/users_table.hh"
 
@@ -27,6 +28,7 @@ RunHeader describe_network(const Network& network) {
   if (std::ranges::any_of(scenario.traffic, &Traffic::can_be_sampled) &&
       std::ranges::none_of(scenario.traffic, backs_off))
     header.least_sample = LumpRules{scenario}.least().rounded();
+  header.allows_lead = !scenario.traffic.empty() && !why_no_lead(scenario);
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   std::ranges::move(doubtful_links(network), std::back_inserter(header.warnings));

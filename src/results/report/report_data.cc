@@ -210,6 +210,20 @@ Json host_seconds(const fs::path& folder, const Json& hosts, int64_t step_s) {
   return listed;
 }
 
+// The least in each step, in milliseconds. Empty unless the run had a lead and kept time.
+Json lead_left(const fs::path& folder, const Json& summary, int64_t step_s) {
+  Json steps = Json::array();
+  if (!summary.value("background", Json::object()).contains("lead_ns")) return steps;
+  for (ResultTable table(folder / "waits.csv", {"second"}, {"lead_left_ns"}); table.next();) {
+    if (!table.has("lead_left_ns")) continue;
+    const double left = table.number("lead_left_ns") / 1e6;
+    Json& least =
+        steps[static_cast<size_t>(std::clamp<int64_t>(table.integer("second") / step_s, 0, kMaxSteps))];
+    least = least.is_null() ? left : std::min(least.get<double>(), left);
+  }
+  return steps;
+}
+
 Json places(const fs::path& folder) {
   Json listed = Json::array();
   for (ResultTable table(folder / "places.csv", {"node", "kind", "lat", "lon"}); table.next();)
@@ -264,6 +278,7 @@ Json report_data(const fs::path& folder) {
                {"expired_left_out", expired_left_out(summary)},
                {"step_s", step_s},
                {"seconds", host_seconds(folder, summary.at("hosts"), step_s)},
+               {"lead_left_ms", lead_left(folder, summary, step_s)},
                {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
                {"places", places(folder)}};
   add_events(folder, data);

@@ -168,12 +168,24 @@ class Inquiry {
         is_alone() ? "The engine fell behind"
                    : fmt::format("{} held the run up for {:.0f}% of the time that it was behind", name(host),
                                  100 * std::min(1.0, share_of(held_for, longest_)));
-    return {cause, name(host), fmt::format("{}, {}", what, explain(cause, host, held_for))};
+    return {cause, name(host),
+            fmt::format("{}, {}{}", what, explain(cause, host, held_for),
+                        lead_would_help(cause, host) ? kForALead : "")};
+  }
+
+  // About how many synthetic packets take a thread as long as one real one.
+  static constexpr uint64_t kRealCost = 30;
+  bool is_mostly_real() const { return kRealCost * totals_.real.offered > totals_.synthetic.offered; }
+
+  // It hides the workers' bursts and stalls, but adds nothing to their mean pace.
+  bool lead_would_help(Cause cause, const HostFacts& host) const {
+    constexpr double kMostLoad = 0.8;
+    return header_.allows_lead && !header_.background.has_lead() && totals_.real.offered > 0 &&
+           !is_mostly_real() && host.waits.mean_load < kMostLoad &&
+           (cause == Cause::kLoad || cause == Cause::kStalls || cause == Cause::kHypervisor);
   }
 
   std::string explain_load(const HostFacts& host) const {
-    // About how many synthetic packets take a thread as long as one real one.
-    constexpr uint64_t kRealCost = 30;
     const double busy = 100 * host.late_waits.busiest_load;
     const std::string how =
         host.late_waits.is_full() ? fmt::format("with its busiest thread {:.0f}% busy.", busy)
@@ -182,8 +194,7 @@ class Inquiry {
                           100 * Waits::kFullLoad)
             : fmt::format("through bursts of its own work, with its busiest thread {:.0f}% busy on average.",
                           busy);
-    if (kRealCost * totals_.real.offered > totals_.synthetic.offered)
-      return how + " Most of the work was real packets: send fewer, or add cores.";
+    if (is_mostly_real()) return how + " Most of the work was real packets: send fewer, or add cores.";
     // A host that is behind takes longer than the run does.
     const Waits& all = host.waits;
     const double need = std::max({host.late_waits.busiest_load, Waits::kFullLoad,
@@ -191,7 +202,9 @@ class Inquiry {
     constexpr double kEasyLoad = 0.3, kBearableLoad = 0.7;
     const double present = header_.background.sample;
     if (header_.background.has_lead())
-      return how + " Add cores, or try a sample in place of the lead.";  // The two are refused together.
+      return how +
+             " With a lead, one thread forwards the real packets and the background that they meet: raise "
+             "`background.hot`, or try a sample in place of the lead.";
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
                              std::max(header_.least_sample, present * kEasyLoad / need));
@@ -251,6 +264,8 @@ class Inquiry {
 
   static constexpr std::string_view kForCrowding =
       "Give `--cores` some cores and leave the rest to the applications.";
+  static constexpr std::string_view kForALead =
+      " With `--set background.lead=1s`, real packets wait for no worker.";
   static constexpr std::string_view kForLinkState = "Give it more cores, or lengthen `time.epoch`.";
 
   const RunHeader& header_;

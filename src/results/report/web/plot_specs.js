@@ -270,10 +270,10 @@ export function distributionSpec(pairs, pair) {
 }
 
 /**
- * Lateness on each host, and the load on all.
- * @param {Extent & Pick<ReportData, 'seconds'|'step_s'>} data
+ * Lateness on each host, the load on all, and what was left of a lead.
+ * @param {Extent & Pick<ReportData, 'seconds'|'step_s'|'lead_left_ms'>} data
  */
-export function hostSpecs({seconds, step_s: width, ...extent}) {
+export function hostSpecs({seconds, step_s: width, lead_left_ms: left = [], ...extent}) {
   const steps = Math.max(0, ...seconds.map((host) => host.releases.length));
   const times = intervals(extent.since_ns ?? 0, width, steps);
   const lateness = seconds.map(
@@ -287,8 +287,16 @@ export function hostSpecs({seconds, step_s: width, ...extent}) {
   const rate = (/** @type {'delivered'|'dropped'} */ count) =>
       busy.map((_time, index) => sum(seconds.map((host) => host[count][index])) / width);
   const load = [area('delivered', PALE_BLUE, rate('delivered')), area('dropped', RED, rate('dropped'))];
+  const lead = {
+    title: 'Lead left',
+    unit: 'ms',
+    times: intervals(0, width, left.length),
+    marks: [],
+    series: [{label: 'least', colour: BLUE, values: left.map((ms) => ms === null ? null : Math.max(0, ms))}],
+  };
   return [
     {title: 'Late releases', unit: '%', times, marks: [], series: lateness, least: 0.15, limit: 0.1},
     {title: 'Load', unit: 'packets/s', times: busy, marks: [], series: load},
+    ...(left.length > 0 ? [lead] : []),
   ].map((spec) => stairs(extent, width, spec));
 }

@@ -172,6 +172,8 @@ interface ReportData extends PairContext {
   backlogs?: [string, number[][]][];
   step_s: number;
   seconds: HostSeconds[];
+  /** The least in each step. Empty without a lead. */
+  lead_left_ms?: Values;
   busiest: NodeRow[];
   busiest_links: LinkRow[];
   places: Place[];

@@ -150,6 +150,23 @@ TEST(Blame, AdvisesASampleOnlyIfOneIsAllowedThatWouldDo) {
   EXPECT_THAT(advice(1, 1), testing::EndsWith("busy. Add cores or hosts."));
 }
 
+TEST(Blame, AdvisesALeadIfOneIsAllowedAndTheWorkersKeepUpOnAverage) {
+  const auto advises = [](bool is_allowed, const Waits& waits, Nanos lead = 0s) {
+    FakeRun run(1,
+                [&](RunHeader& header) { header.allows_lead = is_allowed, header.background.lead = lead; });
+    run.deliver(run.enter(0, 0, at_ms(500)), 5ms);
+    run.hosts[0].totals.synthetic = {.offered = 1000, .delivered = 1000};
+    fill(run, {waits}).end_all();
+    return run.merge().blame.value().text.find("background.lead=1s") != std::string::npos;
+  };
+  const Waits stalled{.for_workers = 500ms, .busiest_load = 0.6, .mean_load = 0.5};
+  EXPECT_TRUE(advises(true, stalled));
+  EXPECT_FALSE(advises(false, stalled));
+  EXPECT_FALSE(advises(true, stalled, 1s));
+  EXPECT_FALSE(advises(true, {.for_workers = 500ms, .busiest_load = 1, .mean_load = 0.95}));
+  EXPECT_FALSE(advises(true, {.for_link_state = 500ms}));
+}
+
 TEST(Blame, HostsThatOnlyWaitForEachOtherHaveASlowNetwork) {
   Waits first = waiting_for(1, 900ms);
   first.for_workers = 50ms;
