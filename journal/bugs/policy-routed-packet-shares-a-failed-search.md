@@ -29,4 +29,6 @@ A server sent 40,000 packets a second in 2,000 flows, half for a device that was
 
 So it seems to cost some lateness there, whose cause we have not found. Asking about every flow afresh each second is the first suspect.
 
-**Test.** The last three in `tests/system/test_own_routes.py`.
+**Since then** the gate also [judges the cases that this left](../what-the-second-look-left.md#packets-that-a-lans-routes-lead-to-nobody).
+
+**Test.** Those of rules and marks in `tests/system/test_own_routes.py`.

@@ -85,6 +85,7 @@ inline auto fields(Stop& r) { return std::tie(r.reason, r.time, r.message, r.is_
 inline auto fields(AppExit& r) {
   return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started, r.start_late, r.cause);
 }
+inline auto fields(Doubt& r) { return std::tie(r.reason); }
 inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder); }
 inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_rss_bytes, r.clock_error); }
 inline auto fields(Platform& r) {
@@ -133,7 +134,7 @@ inline auto fields(HostFacts& r) {
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
                   r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers,
                   r.most_unplaced, r.answers, r.answers_late, r.late_answers, r.notices_read,
-                  r.notices_awaited, r.full);
+                  r.notices_awaited, r.full, r.doubts);
 }
 
 // The greatest value that a reader accepts.

@@ -147,6 +147,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Stop& stop) { stops.push_back(stop); },
                         [&](const AppExit& app) { absorb_exit(*this, app); },
                         [&](const NotStored& fault) { not_stored.push_back(fault); },
+                        [&](const Doubt& doubt) { doubts.push_back(doubt); },
                         [&](const LostRecords& lost) { lost_records = lost.count; },
                         [&](const PartEnd& mark) {
                           ended = true;

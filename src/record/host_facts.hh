@@ -40,6 +40,7 @@ struct HostFacts {
   std::vector<Stop> stops;
   std::vector<AppExit> apps;
   std::vector<NotStored> not_stored;
+  std::vector<Doubt> doubts;
   uint64_t lost_records = 0;
   uint64_t epochs_applied = 0, epochs_late = 0, handovers = 0, cross_host_handovers = 0, most_unplaced = 0;
   // Seconds in which over 0.1% of releases or of real packets were late, or an epoch or a notice was.

@@ -122,6 +122,11 @@ struct NotStored {
   std::string folder;
 };
 
+// Something that an endpoint's programs did has made the result unsure.
+struct Doubt {
+  std::string reason;  // As the verdict gives it.
+};
+
 // What the run has cost this host so far. The latest counts, but clock_error is the greatest of all.
 struct Usage {
   Nanos startup{0}, wall{0}, cpu{0};
@@ -289,6 +294,6 @@ using Record =
                  AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
                  LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
                  TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState,
-                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer>;
+                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer, Doubt>;
 
 }  // namespace skein

@@ -202,7 +202,8 @@ def test_a_packet_that_goes_round_the_cable_makes_the_run_degraded(skein, lab, a
     cable = lab.attach("--netns", container.pid)
     container(f"{change}; {datagram_to(address, preparation=preparation)}")
     skein("stop", expect=None)
-    assert any("bypassed" in reason for reason in lab.run.result(DEGRADED).summary["reasons"])
+    reasons = lab.run.result(DEGRADED).summary["reasons"]
+    assert any(reason.startswith("`skein attach a` was cut off or bypassed") for reason in reasons)
     assert f"a packet for {address} left by" in cable.wait(1).stderr
 
 

@@ -507,7 +507,7 @@ def test_a_forwarded_port_is_delivered_while_the_endpoint_asks_for_its_address(a
 def test_what_the_endpoint_deals_with_itself_is_delivered(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")
-    on(skein, "a", "ip", "route", "add", "prohibit", "10.16.0.77")
+    on(skein, "a", "ip", "route", "add", "local", "10.16.0.77", "dev", "lo")
     send(skein, "v", (7, 7000), ["10.16.0.1", "10.16.0.77", "fd00::10:1"], 1)
     assert ends_of_datagrams(skein, run) == ["delivered"] * 3
 

@@ -119,7 +119,11 @@ def pings(until):
 
 def test_a_short_gap_in_a_trace_holds_packets_and_one_with_no_end_loses_them(skein):
     (skein.folder / "link.csv").write_text("time_s,up_mbps\n0,10\n1,0\n1.5,10\n2,0\n")
-    result = send(skein, with_server("3 s", trace="link.csv") | {"record": {"hops": True}}, pings(3000 * MS))
+    result = send(
+        skein,
+        with_server("3 s", trace="link.csv", trace_end="hold") | {"record": {"hops": True}},
+        pings(3000 * MS),
+    )
     left = [hop["left_ns"] for hop in result.table("hops") if hop["from"] == "london"]
     assert left[50:75] == pytest.approx([1500 * MS + 67_200 * number for number in range(1, 26)], abs=1)
     assert {round(row["due_ns"] / 1e9, 1) for row in result.packets[50:75]} == {1.5}

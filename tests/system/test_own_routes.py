@@ -1,6 +1,12 @@
 """What a program does to its machine's routes holds, as on any Linux machine."""
 
+import contextlib
+import os
+import signal
+from pathlib import Path
+
 import pytest
+from support.program import DEGRADED
 from support.waiting import wait_until
 from test_devices import ASK, SERVE, ends_of_datagrams, finish, on, send, start
 
@@ -66,6 +72,39 @@ def test_each_link_has_the_options_of_the_routes_by_it(skein):
     shell(skein, "a", f"ip route add fd00::2 initcwnd 50 {hops}")
     assert [windows(skein, "a", source) for source in ("a.y", "a.z")] == [[20, 50], [30, 50]]
     finish(skein, run)
+
+
+def is_init(pid):
+    """Whether it is the first process of the endpoints' sandbox, which copies their routes."""
+    with contextlib.suppress(OSError):
+        return f"\t{pid}\t1\n" in Path(f"/proc/{pid}/status").read_text()
+    return False
+
+
+def is_stopped(pid):
+    return all("State:\tT" in (task / "status").read_text() for task in Path(f"/proc/{pid}/task").iterdir())
+
+
+@pytest.mark.parametrize("version, server", [(4, "10.0.0.2"), (6, "fd00::2")])
+def test_a_connection_that_begins_before_a_links_table_has_new_options_degrades_the_run(
+    skein, version, server
+):
+    run = start_with_listener(skein, {"links": LINKS})
+    assert windows(skein, "a") == [10, 10]
+    script = f"""cd {skein.folder}; touch ready; until test -e go; do sleep 0.01; done
+        ip -{version} route change $(ip -{version} route show default | head -1) advmss 1000
+        true >/dev/tcp/{server}/9000; touch connected"""
+    guest = skein.start("exec", "a", "--", "bash", "-ec", script)
+    wait_until((skein.folder / "ready").exists, "the script")
+    [keeper] = [pid for pid in skein.processes() if is_init(pid)]
+    os.kill(keeper, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(keeper), "every thread to stop")
+    (skein.folder / "go").touch()
+    wait_until((skein.folder / "connected").exists, "the connection")
+    os.kill(keeper, signal.SIGCONT)
+    guest.wait(0)
+    wait_until(lambda: "advmss" in shell(skein, "a", f"ip -{version} route show table 1000"), "the copy")
+    assert any(reason.startswith("a TCP connection on a.x") for reason in reasons_for_degraded(skein, run))
 
 
 def test_a_links_table_follows_more_changes_than_skein_hears_of(skein):
@@ -138,14 +177,63 @@ def test_a_rule_can_lead_past_a_device_that_is_down_or_to_nobody(skein):
     assert ends_of_datagrams(skein, run) == ["eth0_down", "delivered", "delivered", "no_route"]
 
 
-def test_a_packet_that_a_firewalls_mark_routes_elsewhere_arrives(skein):
+@pytest.mark.parametrize("nat", [False, True])
+@pytest.mark.parametrize(
+    "to, change",
+    [
+        ("10.16.0.2", "ip route add default via 10.16.0.77 table 9; ip rule add dport 7000 table 9"),
+        ("10.16.0.2", "ip route add 10.16.0.2 via 192.168.9.9 dev lan onlink"),
+        ("10.16.0.2", "ip rule add dport 7000 prohibit"),
+        ("fd00::10:2", "ip route add fd00::10:2 via fe80::9 dev lan"),
+        ("fd00::10:2", "ip route add blackhole fd00::10:2"),
+    ],
+    ids=["rule", "foreign_hop", "prohibit", "local_hop", "blackhole"],
+)
+def test_a_packet_that_is_routed_to_nobody_is_lost_while_every_device_is_up(skein, to, change, nat):
+    run = start(skein, {"a": {"devices": ["tv"], "nat": nat}}, hosts=1)
+    server, router = ("fd00::2", "fd00::1") if ":" in to else ("10.0.0.2", "10.0.0.1")
+    send(skein, "tv", (7000, 7), [server], 1)
+    for script in "true", change:
+        shell(skein, "a", script)
+        send(skein, "v", (7, 7000), [router if nat else to], 1)
+    assert ends_of_datagrams(skein, run) == ["delivered", "no_route"]
+
+
+def reasons_for_degraded(skein, run):
+    skein("stop", expect=None)
+    return run.result(DEGRADED).summary["reasons"]
+
+
+def start_with_marks(skein, next_hop):
+    """Packets from port 8 for the tv go to that next hop."""
     run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
-    shell(skein, "tv", "ip link set eth0 down")
     marks = """add table inet own; add chain inet own marks { type filter hook prerouting priority -150; };
         add rule inet own marks udp sport 8 meta mark set 5"""
     on(skein, "a", "nft", marks)
-    shell(skein, "a", "ip route add 10.16.0.2 via 10.16.0.3 table 8; ip rule add fwmark 5 table 8")
+    shell(skein, "a", f"ip route add 10.16.0.2 via {next_hop} table 8; ip rule add fwmark 5 table 8")
+    return run
+
+
+@pytest.mark.parametrize("next_hop, tv, port", [("10.16.0.77", "up", 8), ("10.16.0.3", "down", 7)])
+def test_a_run_is_degraded_if_a_firewalls_mark_decides_whether_a_packet_is_lost(skein, next_hop, tv, port):
+    run = start_with_marks(skein, next_hop)
+    shell(skein, "tv", f"ip link set eth0 {tv}")
+    send(skein, "v", (port, 7000), ["10.16.0.2"], 1)
+    assert any(reason.startswith("a's LAN may have lost") for reason in reasons_for_degraded(skein, run))
+
+
+@pytest.mark.parametrize("tv", ["up", "down"])
+def test_a_packet_that_a_firewalls_mark_routes_elsewhere_arrives(skein, tv):
+    run = start_with_marks(skein, "10.16.0.3")
+    shell(skein, "tv", f"ip link set eth0 {tv}")
     send(skein, "v", (8, 7000), ["10.16.0.2", "10.16.0.77"], 1)
     for_others = "awk '/^Ip: [0-9]/ { print $6 }' /proc/net/snmp"
     wait_until(lambda: shell(skein, "phone", for_others) == ["1"], "the marked packet")
-    assert ends_of_datagrams(skein, run) == ["delivered", "no_route"]
+    skein("stop", expect=None)
+    rows = sorted(
+        (run.result() if tv == "up" else run.result(DEGRADED)).packets, key=lambda row: row["sent_ns"]
+    )
+    assert [row["detail"] or row["fate"] for row in rows if row["dst_port"] == 7000] == [
+        "delivered",
+        "no_route",
+    ]

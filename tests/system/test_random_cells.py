@@ -186,7 +186,7 @@ def test_a_random_cell_keeps_its_promises_on_any_hosts(skein, seed):
 @pytest.mark.parametrize("traced_mbps", [1, 500])
 def test_a_traced_member_of_a_vast_cell_has_the_burst_of_a_lone_terminal(skein, traced_mbps):
     (skein.folder / "link.csv").write_text(f"time_s,rate_mbps\n0,{traced_mbps}\n0.2,0\n0.3,{traced_mbps}\n")
-    member = endpoint("madrid", trace="link.csv", burst="20 kB", queue="100 kB")
+    member = endpoint("madrid", trace="link.csv", trace_end="hold", burst="20 kB", queue="100 kB")
     lone = scenario(duration="600 ms", endpoints=[member, endpoint("london")], record={"hops": True})
     cell = {"members": "madrid", "neighbours": 0, "up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"}
     times = [10] * 30 + [290] * 30
@@ -207,7 +207,7 @@ def test_a_packet_whose_turn_ends_in_a_traces_gap_leaves_as_the_gap_ends(skein, 
     settings = scenario(
         duration="600 ms",
         time={"epoch": epoch},
-        endpoints=[endpoint("madrid", trace="link.csv"), endpoint("london")],
+        endpoints=[endpoint("madrid", trace="link.csv", trace_end="hold"), endpoint("london")],
         cells=[{"members": "madrid", "neighbours": 0, "up_rate": "80 kbit/s", "down_rate": "80 kbit/s"}],
         record={"hops": True},
     )

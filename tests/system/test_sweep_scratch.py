@@ -48,6 +48,21 @@ def test_a_run_sees_the_users_files_and_its_own_changes_only(any_user, jobs):
     assert not list(any_user.folder.glob("data/skein/**/.skein-unfinished-*/root"))
 
 
+@pytest.mark.parametrize("options", ["noexec", "size=128m"])
+def test_a_run_has_its_copy_though_the_store_runs_no_program_or_has_no_room_for_it(skein, options):
+    give(
+        skein,
+        "work.sh",
+        "#!/bin/sh\nmkdir made; stat -c %s video | tee made/size >/tmp/size; ln -s size made/link",
+    )
+    (skein.folder / "work.sh").chmod(0o755)
+    large_file(skein.folder / "video", 129 << 20)
+    in_own_mounts(skein, f"mkdir -p data && mount -t tmpfs -o {options} none data")
+    [apps] = sweep(skein, "./work.sh", seeds="1")
+    for kept in "scratch@0/made/size", "scratch@0+tmp/tmp/size":
+        assert (apps / kept).read_text() == f"{129 << 20}\n"
+
+
 ANSWER_EVERY_VIEW = "while read -r view; do echo {}; done"
 
 

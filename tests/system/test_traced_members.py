@@ -148,7 +148,7 @@ def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(
 
 def test_a_trace_just_below_its_cell_is_not_given_the_cells_rate_in_short_epochs(skein):
     settings = world(
-        {"trace": table(skein, [(0, 50), (450, 14)]), "burst": "8 kB"},
+        {"trace": table(skein, [(0, 50), (450, 14)]), "trace_end": "hold", "burst": "8 kB"},
         time={"dilation": 0, "epoch": "5 ms"},
         cells=cell_of("a", 15),
     )

@@ -14,7 +14,7 @@ LINKS = pytest.mark.parametrize(
 def delivered_of_burst(skein, trace, at, own, **more):
     """Of 600 packets of 1,250 B that come at once."""
     (skein.folder / "trace.csv").write_text(trace)
-    link = {"trace": "trace.csv", "queue": "50 ms", "up_rate": "100 Mbit/s", **own}
+    link = {"trace": "trace.csv", "trace_end": "hold", "queue": "50 ms", "up_rate": "100 Mbit/s", **own}
     result = send(skein, world(link, **more), [(at, "a", "v", 1250)] * 600)
     return sum(row["fate"] == "delivered" for row in result.packets)
 
@@ -22,7 +22,7 @@ def delivered_of_burst(skein, trace, at, own, **more):
 @LINKS
 def test_a_traced_links_queue_is_the_same_in_a_longer_run(skein, own, more):
     (skein.folder / "trace.csv").write_text("time_s,rate_mbps\n0,2\n2,200\n")
-    link, packets = {"trace": "trace.csv", "queue": "50 ms", **own}, stream(
+    link, packets = {"trace": "trace.csv", "trace_end": "hold", "queue": "50 ms", **own}, stream(
         "a", "v", MS, 200 * MS, bytes=1250
     )
     short, long = (

@@ -51,6 +51,29 @@ void copy_attributes(const struct stat& original, const fs::path& copy) {
   check_call(utimensat(AT_FDCWD, copy.c_str(), times.data(), AT_SYMLINK_NOFOLLOW), "date " + copy.string());
 }
 
+// A result has no place for other kinds. It goes on after an error, and keeps the first.
+void copy_to_other_disk(const fs::path& from, const fs::path& to, std::error_code& first_error) {
+  std::error_code error;
+  const fs::file_status kind = fs::symlink_status(from, error);
+  if (fs::is_symlink(kind)) fs::copy_symlink(from, to, error);
+  if (fs::is_regular_file(kind)) fs::copy_file(from, to, error);
+  if (fs::is_directory(kind) && fs::create_directory(to, error)) {
+    unprotect_folder(from);
+    for (const fs::path& entry : paths_in(from, error))
+      copy_to_other_disk(entry, to / entry.filename(), first_error);
+  }
+  if (!first_error) first_error = error;
+}
+
+std::error_code move_tree(const fs::path& from, const fs::path& to) {
+  std::error_code error, stays;
+  fs::rename(from, to, error);
+  if (error != std::errc::cross_device_link) return error;
+  copy_to_other_disk(from, to, error = {});
+  remove_tree(from, stays);
+  return error;
+}
+
 }  // namespace
 
 fs::path CopiedTree::place_of(const fs::path& path) const {
@@ -136,7 +159,7 @@ std::error_code CopiedTree::move_changes(const fs::path& folder, const fs::path&
     unprotect_folder(place);
     for (const fs::path& entry : paths_in(place, stays)) prune(path / entry.filename());
     if (!fs::remove(place, stays) && (path == folder || place == root_))
-      fs::rename(place, path == folder ? to : rest_to, error);
+      error = move_tree(place, path == folder ? to : rest_to);
     if (!first_error) first_error = error;
   };
   prune("/");

@@ -47,7 +47,7 @@ bool matches_pattern(const std::string& pattern, const std::string& path) {
   return wanted == path || fnmatch(wanted, path.c_str() + from, FNM_PATHNAME) == 0;
 }
 
-std::vector<fs::path> entries_to_copy(const fs::path& folder, const FolderRules& rules) {
+FolderSurvey entries_to_copy(const fs::path& folder, const FolderRules& rules) {
   std::error_code gone;
   std::set<fs::path> left_out;
   for (const std::string& output : rules.outputs) left_out.insert((folder / output).lexically_normal());
@@ -70,7 +70,7 @@ std::vector<fs::path> entries_to_copy(const fs::path& folder, const FolderRules&
     if (count.total > kMostEntries) count.refuse(fmt::format("{} files", kMostEntries));
     entries.push_back(entry);
   }
-  return entries;
+  return {std::move(entries), bytes.total};
 }
 
 }  // namespace skein

@@ -100,6 +100,7 @@ int run_init(void* argument) {
       relay.keep_to(spec.cores);
       stations = set_up(spec, start.channel, start.to_helper);
       keep_interfaces(stations);
+      start.channel.send({}, {keep_copies_of_routes(stations).get()});
       supervise(start.channel, stations, lean_fork, relay);
     }
   } catch (const std::exception& error) {

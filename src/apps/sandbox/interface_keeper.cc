@@ -4,13 +4,16 @@
 #include <net/if.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
+#include <poll.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstring>
 #include <functional>
 #include <map>
 #include <set>
 
+#include "apps/sandbox/channel.hh"
 #include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/quiet_thread.hh"
@@ -18,6 +21,7 @@
 #include "apps/sandbox/route_copies.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/source_routes.hh"
+#include "apps/sandbox/tcp_openings.hh"
 
 namespace skein {
 namespace {
@@ -138,28 +142,53 @@ template <typename Hear, typename CatchUp>
 }
 
 // It has a thread and a socket of its own, so that no repair of an interface delays a copy.
-void keep_copies_of_routes(const std::vector<Station>& stations) {
-  std::multimap<uint32_t, const Station*> links;  // By their namespace's id.
-  for (const Station& station : stations) {
-    if (station.has_siblings) links.emplace(namespace_id_of(station), &station);
-  }
-  if (links.empty()) return;
-  start_quiet_thread([links, news = listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE)] {
-    std::set<uint32_t> changed;
-    const auto hear = [&](nlmsghdr* message, uint32_t namespace_id) {
+class RouteKeeper {
+ public:
+  RouteKeeper(std::multimap<uint32_t, const Station*> links, FileDescriptor stale_routes)
+      : links_(std::move(links)), stale_routes_(std::move(stale_routes)) {}
+
+  void operator()() {
+    const auto hear = [this](nlmsghdr* message, uint32_t namespace_id) {
       if (static_cast<const rtmsg*>(nlmsg_data(message))->rtm_table == RT_TABLE_MAIN)
-        changed.insert(namespace_id);
+        changed_.insert(namespace_id);
     };
-    follow_news(news, hear, [&](bool has_missed_some) {
-      for (const auto& [namespace_id, each] : links) {
-        const Station& link = *each;
-        if (has_missed_some || changed.contains(namespace_id))
-          mend(link, [&] { copy_routes_to_link(link.interface, table_of_link(link.rank)); });
-      }
-      changed.clear();
-    });
-  });
-}
+    pass_over_openings();
+    follow_news(news_, hear, std::bind_front(&RouteKeeper::settle, this));
+  }
+
+ private:
+  void settle(bool has_missed_some) {
+    for (const auto& [namespace_id, each] : links_) {
+      const Station& link = *each;
+      if (has_missed_some || changed_.contains(namespace_id)) mend(link, [&] { copy_routes_of(link); });
+    }
+    changed_.clear();
+    pass_over_openings();
+  }
+
+  void copy_routes_of(const Station& link) {
+    if (!copy_routes_to_link(link.interface, table_of_link(link.rank))) return;
+    openings_.gather();
+    if (openings_.has_any_of(link.number) && told_.insert(link.number).second)
+      send(stale_routes_.get(), &link.number, sizeof link.number, MSG_DONTWAIT | MSG_NOSIGNAL);
+  }
+
+  // Returns once there is news. The kernel posts that before the call which makes a change returns, so the
+  // connections that were gathered while there was none had the present routes.
+  void pass_over_openings() {
+    for (std::array<pollfd, 2> files{{{news_.get(), POLLIN, 0}, {openings_.fd(), POLLIN, 0}}};;) {
+      openings_.gather();
+      if (poll(files.data(), 1, 0) != 0) return;
+      openings_.forget();
+      poll(files.data(), files.size(), -1);
+    }
+  }
+
+  std::multimap<uint32_t, const Station*> links_;  // By their namespace's id.
+  FileDescriptor stale_routes_, news_ = listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
+  TcpOpenings openings_;
+  std::set<uint32_t> changed_, told_;  // Namespaces, and stations.
+};
 
 class InterfaceKeeper {
  public:
@@ -267,9 +296,16 @@ class InterfaceKeeper {
 
 }  // namespace
 
-void keep_interfaces(const std::vector<Station>& stations) {
-  keep_copies_of_routes(stations);
-  start_quiet_thread(InterfaceKeeper{stations});
+void keep_interfaces(const std::vector<Station>& stations) { start_quiet_thread(InterfaceKeeper{stations}); }
+
+FileDescriptor keep_copies_of_routes(const std::vector<Station>& stations) {
+  std::multimap<uint32_t, const Station*> links;
+  for (const Station& station : stations) {
+    if (station.has_siblings) links.emplace(namespace_id_of(station), &station);
+  }
+  SocketPair ends = make_socket_pair();
+  if (!links.empty()) start_quiet_thread(RouteKeeper{std::move(links), std::move(ends.kept)});
+  return std::move(ends.given);
 }
 
 void keep_on_lan(int interface, LanPlace place) {

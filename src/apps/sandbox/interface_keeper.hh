@@ -15,6 +15,11 @@ namespace skein {
 // `stations`.
 void keep_interfaces(const std::vector<Station>& stations);
 
+// Another such thread keeps each link's copies of routes (route_copies.hh). A copy comes a moment after its
+// route. Returns a socket that gets a station's number, once, if a TCP connection of its began in such a
+// moment and the route's options had changed.
+FileDescriptor keep_copies_of_routes(const std::vector<Station>& stations);
+
 // As join_lan(), and such a thread then keeps that interface's addresses and routes.
 void keep_on_lan(int interface, LanPlace place);
 

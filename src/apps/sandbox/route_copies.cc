@@ -8,12 +8,11 @@
 #include <stdexcept>
 
 #include "apps/sandbox/raw_netlink.hh"
+#include "apps/sandbox/source_routes.hh"
 #include "base/file_descriptor.hh"
 
 namespace skein {
 namespace {
-
-constexpr uint8_t kProtocolOfCopies = 115;  // No routing daemon's.
 
 // Those of `attributes` that have one of these types.
 std::string only(std::string_view attributes, std::initializer_list<uint16_t> types) {
@@ -44,7 +43,7 @@ void note_copy(Copies& copies, rtmsg header, std::string_view attributes, int in
   const std::optional<std::string_view> hop = hop_by(interface, attributes);
   if (!hop) return;
   header.rtm_table = RT_TABLE_UNSPEC;
-  header.rtm_protocol = kProtocolOfCopies;
+  header.rtm_protocol = kOwnRoutingProtocol;
   // The route that leads to the next hop may be copied after this one.
   header.rtm_flags = only(*hop, {RTA_GATEWAY, RTA_VIA}).empty() ? 0 : RTNH_F_ONLINK;
   const std::string place = only(attributes, {RTA_DST, RTA_SRC, RTA_PRIORITY});
@@ -55,10 +54,14 @@ void note_copy(Copies& copies, rtmsg header, std::string_view attributes, int in
                          only(*hop, {RTA_GATEWAY, RTA_VIA, RTA_FLOW, RTA_ENCAP_TYPE, RTA_ENCAP}));
 }
 
+std::string_view options_of(std::string_view copy) {
+  return copy.empty() ? copy : raw_netlink::find(copy.substr(sizeof(rtmsg)), RTA_METRICS);
+}
+
 }  // namespace
 
 // A copy that is right stays untouched, since it holds the MTUs that have been learned of its paths.
-void copy_routes_to_link(int interface, uint32_t table) {
+bool copy_routes_to_link(int interface, uint32_t table) {
   constexpr std::string_view kAttempt = "list an endpoint's routes";
   const FileDescriptor kernel{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
   const auto routes = raw_netlink::list_through(kernel.get(), RTM_GETROUTE, bytes_of(rtmsg{}));
@@ -72,7 +75,7 @@ void copy_routes_to_link(int interface, uint32_t table) {
     if (!is_ip || header.rtm_type != RTN_UNICAST || (header.rtm_flags & RTM_F_CLONED) != 0) continue;
     if (header.rtm_table == RT_TABLE_MAIN) {
       note_copy(wanted, header, attributes, interface);
-    } else if (header.rtm_protocol == kProtocolOfCopies &&
+    } else if (header.rtm_protocol == kOwnRoutingProtocol &&
                raw_netlink::find(attributes, RTA_TABLE) == bytes_of(table)) {
       note_copy(present, header, attributes, interface);
     }
@@ -83,11 +86,18 @@ void copy_routes_to_link(int interface, uint32_t table) {
         kernel.get(),
         raw_netlink::request(type, flags | NLM_F_ACK, copy + raw_netlink::number(RTA_TABLE, table)));
   };
+  bool has_new_options = false;
   for (const auto& [key, copy] : wanted) {
-    const auto old = present.extract(key);
-    if (old.empty() || old.mapped() != copy) ask(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, copy);
+    const auto node = present.extract(key);
+    const std::string old = node.empty() ? "" : node.mapped();
+    if (old != copy) ask(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, copy);
+    has_new_options = has_new_options || options_of(old) != options_of(copy);
   }
-  for (const auto& [key, copy] : present) ask(RTM_DELROUTE, 0, copy);
+  for (const auto& [key, copy] : present) {
+    ask(RTM_DELROUTE, 0, copy);
+    has_new_options = has_new_options || !options_of(copy).empty();
+  }
+  return has_new_options;
 }
 
 }  // namespace skein

@@ -118,6 +118,7 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   while (receiving_sockets_.size() < spec.receiving_sockets)
     receiving_sockets_.push_back(receive_file(*channel_));
   while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));
+  stale_routes_ = receive_file(*channel_);
   Channel::Message ready = receive_step(*channel_);
   has_notifier_ = ready.body.at("has_notifier").get<bool>();
   ends_ = std::make_shared<ProcessEnds>(std::move(ready.files.at(0)));
@@ -167,13 +168,19 @@ SandboxProcess Sandbox::launch_cable(const LaunchSpec& spec, int in, int out, in
   return cable;
 }
 
-std::vector<uint32_t> Sandbox::stations_with_unemptied_cables() const {
-  std::vector<uint32_t> stations;
+void Sandbox::note_doubt(StationDoubt doubt, uint32_t station) const {
+  const std::lock_guard lock{asking_};
+  doubts_.emplace(doubt, station);
+}
+
+std::set<std::pair<StationDoubt, uint32_t>> Sandbox::doubts() const {
   const std::lock_guard lock{asking_};
   for (auto& [station, lan] : lans_) {
-    if (lan.has_unemptied_cable()) stations.push_back(station);
+    if (lan.has_unemptied_cable()) doubts_.emplace(StationDoubt::kCutCable, station);
   }
-  return stations;
+  for (uint32_t station = 0; recv(stale_routes_.get(), &station, sizeof station, MSG_DONTWAIT) > 0;)
+    doubts_.emplace(StationDoubt::kStaleRoute, station);
+  return doubts_;
 }
 
 void Sandbox::end_helper() noexcept {

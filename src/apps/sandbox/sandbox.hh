@@ -13,6 +13,7 @@
 #include "apps/sandbox/lan_losses.hh"
 #include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/spec.hh"
+#include "apps/sandbox/station_doubt.hh"
 #include "base/file_descriptor.hh"
 #include "base/time.hh"
 
@@ -82,9 +83,9 @@ class Sandbox {
   }
   // As launch(), for the LAN's end of a cable.
   SandboxProcess launch_cable(const LaunchSpec& spec, int in, int out, int err);
-  // Those with a cable in which frames may wait. After stop(), such frames are lost, and nobody has their
-  // count.
-  std::vector<uint32_t> stations_with_unemptied_cables() const;
+  void note_doubt(StationDoubt doubt, uint32_t station) const;
+  // Each with its station. Call it after stop(), since until then frames may wait in any cable.
+  std::set<std::pair<StationDoubt, uint32_t>> doubts() const;
   // For an endpoint's first link. Its applications see the lines in /etc/hosts at once.
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
@@ -177,7 +178,9 @@ class Sandbox {
   mutable std::mutex asking_;                   // From a request on a probe until its answer.
   mutable std::map<uint32_t, LanLosses> lans_;  // By station. Under `asking_`.
   std::set<uint64_t> cables_;                   // Their launches. Under `asking_`.
-  std::vector<std::atomic<uint32_t>> cables_laid_;  // By station.
+  std::vector<std::atomic<uint32_t>> cables_laid_;              // By station.
+  mutable std::set<std::pair<StationDoubt, uint32_t>> doubts_;  // Under `asking_`.
+  FileDescriptor stale_routes_;                                 // See keep_copies_of_routes().
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;
   FileDescriptor stations_folder_, hub_counters_;

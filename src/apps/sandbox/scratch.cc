@@ -1,11 +1,12 @@
 #include "apps/sandbox/scratch.hh"
 
 #include <fmt/format.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
-#include "apps/sandbox/folder_survey.hh"
 #include "apps/sandbox/mount_calls.hh"
 #include "base/errors.hh"
 
@@ -17,6 +18,26 @@ namespace fs = std::filesystem;
 fs::path made_folder(const fs::path& folder) {
   fs::create_directories(folder);
   return fs::canonical(folder);
+}
+
+FolderSurvey survey_of(const fs::path& working_folder, const fs::path& out_folder, FolderRules rules) {
+  if (std::error_code absent; !fs::is_directory(working_folder, absent)) return {};
+  if (fs::equivalent(working_folder, "/"))
+    throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
+  rules.outputs.push_back(out_folder.parent_path().parent_path().parent_path());  // The host's store.
+  return entries_to_copy(fs::canonical(working_folder), rules);
+}
+
+// The first that runs programs, and that the copy leaves half of its room. If none does, the store may do.
+fs::path place_for(const FolderSurvey& survey, const fs::path& store, const fs::path& temporary) {
+  for (const fs::path& place : {store, temporary, fs::path{"/var/tmp"}, fs::path{"/tmp"}}) {
+    struct statvfs disk {};
+    if (!place.is_absolute() || access(place.c_str(), W_OK) < 0 || statvfs(place.c_str(), &disk) < 0)
+      continue;
+    const uintmax_t blocks = survey.entries.size() + survey.bytes / std::max<uintmax_t>(disk.f_frsize, 1);
+    if ((disk.f_flag & ST_NOEXEC) == 0 && disk.f_bavail / 2 >= blocks) return fs::canonical(place);
+  }
+  return store;
 }
 
 }  // namespace
@@ -31,12 +52,13 @@ std::string temporary_folder_in(const std::vector<std::string>& environment) {
 
 Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary,
                  const FolderRules& rules)
-    : out_folder_(made_folder(out_folder)), room_(out_folder_.parent_path()), tree_(room_.path() / "root") {
+    : out_folder_(made_folder(out_folder)),
+      survey_(survey_of(working_folder, out_folder_, rules)),
+      room_(place_for(survey_, out_folder_.parent_path(), temporary)),
+      tree_(room_.path() / "root") {
   std::error_code absent;
   working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)
                                                              : made_folder(room_.path() / "empty");
-  if (!working_folder_.has_relative_path())
-    throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
   std::vector<fs::path> names{working_folder_, working_folder, "/tmp", "/var/tmp", temporary};
   std::erase_if(names, [&](const fs::path& name) {
     return !name.is_absolute() || !fs::is_directory(name, absent) || fs::equivalent(name, "/", absent);
@@ -45,9 +67,7 @@ Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, con
   for (const fs::path& name : names) tree_.copy(open_way_to(name));
   for (const fs::path& folder : own_folders_) spec_.push_back({tree_.place_of(folder), folder});
 
-  FolderRules here = rules;
-  here.outputs.push_back(out_folder_.parent_path().parent_path().parent_path());  // The host's store.
-  for (const fs::path& entry : entries_to_copy(working_folder_, here)) tree_.copy(entry);
+  for (const fs::path& entry : survey_.entries) tree_.copy(entry);
   for (const std::string& input : rules.inputs) show_in_place(working_folder_ / input, true);
   show_in_place(fs::absolute(out_folder), false);
   tree_.finish();

@@ -5,6 +5,7 @@
 
 #include "apps/sandbox/copied_tree.hh"
 #include "apps/sandbox/folder_rules.hh"
+#include "apps/sandbox/folder_survey.hh"
 #include "apps/sandbox/spec.hh"
 #include "base/ids.hh"
 #include "base/temporary_folder.hh"
@@ -18,7 +19,8 @@ std::string temporary_folder_in(const std::vector<std::string>& environment);
 // temporary folders.
 class Scratch {
  public:
-  // They go beside `out_folder`, which stays the machine's. `temporary` is the applications' TMPDIR.
+  // They go beside `out_folder`, which stays the machine's, unless that disk runs no programs or has little
+  // room. `temporary` is the applications' TMPDIR.
   Scratch(const std::filesystem::path& working_folder, const std::filesystem::path& out_folder,
           const std::filesystem::path& temporary, const FolderRules& rules);
 
@@ -38,6 +40,7 @@ class Scratch {
   void show_in_place(const std::filesystem::path& path, bool is_read_only);
 
   std::filesystem::path out_folder_;
+  FolderSurvey survey_;
   TemporaryFolder room_;
   CopiedTree tree_;
   std::filesystem::path working_folder_;

@@ -13,6 +13,8 @@
 namespace skein {
 namespace {
 
+constexpr uint32_t kListenersMark = 0x736b'6e00;
+
 struct RoutingRule {
   std::string from, to;  // Prefixes or addresses. Empty for any.
   uint32_t table = RT_TABLE_MAIN;
@@ -32,7 +34,8 @@ uint8_t add_prefix(std::string& attributes, uint16_t type, uint8_t family, const
 
 void add_routing_rule(uint8_t family, uint32_t priority, const RoutingRule& rule) {
   std::string attributes = rule.attributes + raw_netlink::number(FRA_PRIORITY, priority) +
-                           raw_netlink::number(FRA_TABLE, rule.table);
+                           raw_netlink::number(FRA_TABLE, rule.table) +
+                           raw_netlink::number(FRA_PROTOCOL, kOwnRoutingProtocol);
   const fib_rule_hdr header{.family = family,
                             .dst_len = add_prefix(attributes, FRA_DST, family, rule.to),
                             .src_len = add_prefix(attributes, FRA_SRC, family, rule.from),

@@ -18,7 +18,8 @@
 //   oif INTERFACE lookup LINK
 namespace skein {
 
-inline constexpr uint32_t kListenersMark = 0x736b'6e00;
+// Of those rules and copies. It is no routing daemon's.
+inline constexpr uint8_t kOwnRoutingProtocol = 115;
 
 constexpr uint32_t table_of_link(uint32_t rank) { return 1000 + rank; }
 

@@ -74,9 +74,6 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
                                   "it, and wrote no more. Redirect it to a file in $SKEIN_OUT",
                                   app.name)});
     }
-    for (const std::string& endpoint : shard_->cut_cables())
-      writer.append(NotStored{fmt::format(
-          "`skein attach {}` was cut off or bypassed, so some frames may have no row", endpoint)});
     if (const std::error_code refusal = shard_->keep_scratch())
       writer.append(NotStored{"some scratch files are missing: " + refusal.message()});
     entry_closing_.valid() ? entry_closing_.get() : shard_->close_entry();
@@ -86,6 +83,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   }
   shard_->finish_paths(writer);
   shard_->finish();
+  for (const std::string& reason : shard_->doubts()) writer.append(Doubt{reason});
   record_seconds(end);
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});

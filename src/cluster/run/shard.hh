@@ -63,9 +63,7 @@ class Shard {
   // These two do what Edge's stop_apps and close_entry describe, and may run beside the run's thread.
   std::vector<AppOutcome> stop_applications(Nanos grace);
   void close_entry();
-  std::vector<std::string> cut_cables() const {
-    return edge_ ? edge_->cut_cables() : std::vector<std::string>{};
-  }
+  std::vector<std::string> doubts() const { return edge_ ? edge_->doubts() : std::vector<std::string>{}; }
   const Scratch* lend_scratch() const { return edge_ ? edge_->lend_scratch() : nullptr; }
   std::error_code keep_scratch() const { return edge_ ? edge_->keep_scratch() : std::error_code{}; }
   bool has_packets_to_replay() const { return replay_edge_ && !replay_edge_->is_spent(); }

@@ -24,16 +24,22 @@ void DeviceGate::look_at_members() {
   most_cables_ = std::max(
       {most_cables_, cables_up_ + cables_down_, std::min(sandbox_.count_cable_places(station_), 1U)});
   if (cables_up_ < most_cables_) fits_all_ = 0;
-  is_renumbered4_ = has_any_lost_its_address(IpVersion::k4);
-  is_renumbered6_ = has_any_lost_its_address(IpVersion::k6);
-  if (fits_all_ >= kMtu && !is_renumbered4_ && !is_renumbered6_) first_fragments_.clear();
+  is_altered4_ = has_altered_addresses_or_routes(IpVersion::k4);
+  is_altered6_ = has_altered_addresses_or_routes(IpVersion::k6);
+  if (fits_all_ >= kMtu && !is_altered4_ && !is_altered6_) first_fragments_.clear();
   found_until_ = RunTime::min();
 }
 
-bool DeviceGate::has_any_lost_its_address(IpVersion version) const {
-  for (LanPlace place{sandbox_.endpoint_of(station_), LanPlace::kFirstDevice}; is_device(place.number);
-       ++place.number) {
-    if (!device_holds(place.number, address_on_lan(place, version))) return true;
+// Where programs have added no rule, a packet's route follows from its destination.
+bool DeviceGate::has_altered_addresses_or_routes(IpVersion version) const {
+  if (!sandbox_.has_lan(station_)) return false;
+  if (!marks_in_rules(sandbox_, station_, version).empty()) return true;
+  for (LanPlace place{sandbox_.endpoint_of(station_)}; place.number < kLanSize; ++place.number) {
+    const bool is_cable = place.number - LanPlace::kFirstAttached < sandbox_.count_cable_places(station_);
+    if (!is_cable && !is_device(place.number)) continue;
+    const IpSummary probe{numbered_address(kFirstLanNumber - 1, version), address_on_lan(place, version)};
+    if (route_of(sandbox_, link_, probe).on_lan != probe.destination) return true;
+    if (!is_cable && !device_holds(place.number, probe.destination)) return true;
   }
   return false;
 }
@@ -81,33 +87,32 @@ bool DeviceGate::device_holds(uint32_t place, const IpAddress& address) const {
 // Whether the member that last answered for the address would not do so now. A device may also answer for one
 // that is not its own, as a proxy or a bridge does, so its answer to a recent search stands.
 bool DeviceGate::is_outdated(uint32_t place, const Receiver& receiver) const {
-  return mtu_at(place) == 0 ||
-         (is_device(place) && !searches_.contains(receiver.key()) && !device_holds(place, receiver.address));
+  return mtu_at(place) == 0 || (is_device(place) && !searches_.contains(receiver.address) &&
+                                !device_holds(place, receiver.address));
 }
 
-// Whether a rule would send it another way if a firewall marked it. No question tells whether one does.
-bool DeviceGate::is_routed_by_mark(const IpSummary& ip) {
-  const auto [marks, is_new] = marks_.try_emplace(ip.source.version);
-  if (is_new) marks->second = marks_in_rules(sandbox_, station_, ip);
-  return std::ranges::any_of(marks->second, [&](uint32_t mark) {
-    return route_of(sandbox_, link_, ip, mark) != route_of(sandbox_, link_, ip);
-  });
+// `routed` is the packet as a NAT leaves it. It has a route with no mark, and one with each that a rule
+// names.
+const std::set<RouteTaken>& DeviceGate::possible_routes(const IpSummary& routed, std::string_view packet) {
+  const auto dscp = static_cast<char>(routed.traffic_class >> 2);
+  std::set<RouteTaken>& routes = routes_[flow_of(routed, packet) + dscp];
+  if (!routes.empty()) return routes;
+  std::set<uint32_t>& marks = marks_[routed.source.version];
+  if (marks.empty()) (marks = marks_in_rules(sandbox_, station_, routed.source.version)).insert(0);
+  for (const uint32_t mark : marks) routes.insert(route_of(sandbox_, link_, routed, mark));
+  return routes;
 }
 
-// `routed` is the packet as a NAT leaves it. There is no news of sockets or connections, so only a burst
-// shares an answer.
-bool DeviceGate::may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet,
-                                  RunTime now) {
+// There is no news of sockets or connections, so only a burst shares an answer.
+bool DeviceGate::goes_elsewhere(const IpSummary& ip, std::string_view packet, RunTime now) {
   constexpr Nanos kAskEvery = std::chrono::milliseconds{1};
+  if (!is_for_lan(packet)) return false;
   if (now >= intercepted_until_) {
     intercepted_.clear();
     intercepted_until_ = now + kAskEvery;
   }
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
-  if (is_new) {
-    known->second =
-        (is_for_lan(packet) && is_intercepted(sandbox_, station_, ip, packet)) || is_routed_by_mark(routed);
-  }
+  if (is_new) known->second = is_intercepted(sandbox_, station_, ip, packet);
   return known->second;
 }
 
@@ -118,24 +123,46 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   IpSummary routed = *ip;
   if (!is_for_lan(packet)) routed.destination = receiver_behind_nat(*ip, packet);
   if (!lan_place_at(routed.destination)) return {};
-  const auto dscp = static_cast<char>(ip->traffic_class >> 2);
-  const auto [route, is_new] = routes_.try_emplace(flow_of(routed, packet) + dscp);
-  if (is_new) route->second = route_of(sandbox_, link_, routed);
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
-  Verdict verdict = judge_by_route(route->second, bytes, now);
-  if (verdict.refusal == Detail::kNone && !verdict.search) return {};
-  return may_go_elsewhere(*ip, routed, packet, now) ? Verdict{} : verdict;
+  std::vector<Verdict> possible;
+  for (const RouteTaken& route : possible_routes(routed, packet))
+    possible.push_back(judge_by_route(route, bytes, now));
+  const auto are_all = [&](const Verdict& one) {
+    return std::ranges::all_of(possible, [&](const Verdict& each) {
+      return each.refusal == one.refusal && each.search == one.search;
+    });
+  };
+  if (are_all({}) || goes_elsewhere(*ip, packet, now)) return {};
+  return are_all(possible.front()) ? possible.front() : judge_by_marks(possible);
 }
 
+DeviceGate::Verdict DeviceGate::judge_by_marks(const std::vector<Verdict>& possible) {
+  Verdict handed_over;
+  for (const Verdict& each : possible) {
+    if (each.refusal != Detail::kNone) sandbox_.note_doubt(StationDoubt::kMarkedRoute, station_);
+    if (!each.search) continue;
+    each.search->add_unsure_packet();
+    handed_over.possible_searches.push_back(each.search);
+  }
+  return handed_over;
+}
+
+// A packet with no route is handed over, so that its sender hears of that.
 DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t bytes, RunTime now) {
   if (!route.exists && !bridge_.is_up) return {Detail::kEth0Down};
-  const std::optional<LanPlace> next = route.on_lan ? lan_place_at(*route.on_lan) : std::nullopt;
-  return next ? judge_by_prospect({*route.on_lan, next->number}, bytes, now) : Verdict{};
+  if (!route.exists) {
+    if (!dead_end_) dead_end_ = std::make_shared<NeighbourSearch>(sandbox_, station_);
+    return {Detail::kNone, dead_end_};
+  }
+  if (!route.on_lan) return {};
+  const std::optional<LanPlace> next = lan_place_at(*route.on_lan);
+  const bool is_of_lan = next && next->endpoint == sandbox_.endpoint_of(station_);
+  return judge_by_prospect({*route.on_lan, is_of_lan ? next->number : 0}, bytes, now);
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now) {
-  const auto [known, is_new] = prospects_.try_emplace(receiver.key());
+  const auto [known, is_new] = prospects_.try_emplace(receiver.address);
   Prospect& prospect = known->second;
   Neighbour entry = prospect.sought ? look_for(*prospect.sought, now) : Neighbour{};
   if (is_new || entry.state == Neighbour::kAnswered) {
@@ -146,7 +173,7 @@ DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size
   if (bytes > prospect.mtu) return {Detail::kEth0Mtu};
   if (!prospect.sought) return {};
 
-  std::shared_ptr<NeighbourSearch>& search = searches_[prospect.sought->key()];
+  std::shared_ptr<NeighbourSearch>& search = searches_[prospect.sought->address];
   if (!search || search->is_over()) {
     search = std::make_shared<NeighbourSearch>(sandbox_, station_, prospect.sought->address, entry,
                                                prospect.if_unanswered, now);
@@ -156,7 +183,7 @@ DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size
 
 Neighbour DeviceGate::look_for(const Receiver& receiver, RunTime now) {
   Neighbour entry = neighbour_on_lan(sandbox_, station_, receiver.address);
-  if (const auto open = searches_.find(receiver.key()); open != searches_.end())
+  if (const auto open = searches_.find(receiver.address); open != searches_.end())
     open->second->hear(entry, now);
   return entry;
 }

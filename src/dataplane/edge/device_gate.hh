@@ -13,13 +13,18 @@ namespace skein {
 // Judges the packets that an endpoint would only pass on to its LAN. One is refused if the member that it is
 // for cannot take it. If the endpoint has yet to find that member, the packet's row waits for the search.
 //
-// While every member can take a packet and every device has its address, one for the endpoint or a device
-// costs a few comparisons. For one thread at a time.
+// No question tells what mark a firewall will give a packet. If its fate may depend on that, it is handed
+// over and delivered, and the result is in doubt unless no mark could have lost it.
+//
+// While every member can take a packet, and has its address and its plain route, one for the endpoint or a
+// device costs a few comparisons. For one thread at a time.
 class DeviceGate {
  public:
   struct Verdict {
     Detail refusal = Detail::kNone;
     std::shared_ptr<NeighbourSearch> search;
+    // Those that a mark may lead it to. They hold no row of its, but must be followed to their ends.
+    std::vector<std::shared_ptr<NeighbourSearch>> possible_searches;
   };
 
   // For the packets that come by the link with that station.
@@ -29,7 +34,7 @@ class DeviceGate {
   Verdict judge(std::string_view packet, uint64_t interfaces_version, RunTime now) {
     if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
     // A search must hear that its round has failed, before a packet begins the next.
-    const bool fits = packet.size() <= fits_all_ && searches_.empty() && !is_renumbered(packet);
+    const bool fits = packet.size() <= fits_all_ && searches_.empty() && !is_altered(packet);
     const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : fits || !has_nat_;
     return is_sure ? Verdict{} : judge_by_receiver(packet, now);
   }
@@ -42,9 +47,7 @@ class DeviceGate {
 
   struct Receiver {
     IpAddress address;
-    uint32_t number = 0;
-
-    size_t key() const { return number + (address.version == IpVersion::k6 ? kLanSize : 0); }
+    uint32_t number = 0;  // Its place, or 0 if the address is not of this LAN.
   };
 
   // What the kernels have said of an address. It holds until they have news, or for a second.
@@ -59,19 +62,18 @@ class DeviceGate {
   bool is_device(uint32_t place) const {
     return place - LanPlace::kFirstDevice < sandbox_.count_devices(station_);
   }
-  bool is_renumbered(std::string_view packet) const {
-    return packet[0] >> 4 == 4 ? is_renumbered4_ : is_renumbered6_;
-  }
+  bool is_altered(std::string_view packet) const { return packet[0] >> 4 == 4 ? is_altered4_ : is_altered6_; }
   void look_at_members();
-  bool has_any_lost_its_address(IpVersion version) const;
+  bool has_altered_addresses_or_routes(IpVersion version) const;
   void forget_old_answers(RunTime now);
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
   size_t mtu_at(uint32_t place) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
-  bool is_routed_by_mark(const IpSummary& ip);
-  bool may_go_elsewhere(const IpSummary& ip, const IpSummary& routed, std::string_view packet, RunTime now);
+  const std::set<RouteTaken>& possible_routes(const IpSummary& routed, std::string_view packet);
+  bool goes_elsewhere(const IpSummary& ip, std::string_view packet, RunTime now);
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
+  Verdict judge_by_marks(const std::vector<Verdict>& possible);
   Verdict judge_by_route(const RouteTaken& route, size_t bytes, RunTime now);
   Verdict judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now);
   Neighbour look_for(const Receiver& receiver, RunTime now);
@@ -84,13 +86,13 @@ class DeviceGate {
   size_t fits_all_ = 0;  // Bytes.
   size_t fits_some_cable_ = 0;
   InterfaceState bridge_;
-  bool has_nat_ = false, is_renumbered4_ = false, is_renumbered6_ = false;
+  bool has_nat_ = false, is_altered4_ = false, is_altered6_ = false;
   uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
-  // Both by Receiver::key().
-  std::map<size_t, Prospect> prospects_;
-  std::map<size_t, std::shared_ptr<NeighbourSearch>> searches_;
+  std::map<IpAddress, Prospect> prospects_;
+  std::map<IpAddress, std::shared_ptr<NeighbourSearch>> searches_;
+  std::shared_ptr<NeighbourSearch> dead_end_;
   // Both by flow_of().
-  std::map<std::string, RouteTaken> routes_;
+  std::map<std::string, std::set<RouteTaken>> routes_;
   std::map<std::string, bool> intercepted_;
   std::map<IpVersion, std::set<uint32_t>> marks_;  // In the endpoint's rules.
   RunTime found_until_{}, intercepted_until_{};

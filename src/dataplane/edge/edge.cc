@@ -181,13 +181,15 @@ std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {
   return parts_->applications->stop(grace);
 }
 
-std::vector<std::string> Edge::cut_cables() const {
+std::vector<std::string> Edge::doubts() const {
   if (!parts_->sandbox) return {};
   const Network& network = parts_->setup.network;
-  std::vector<std::string> names;
-  for (const uint32_t station : parts_->sandbox->stations_with_unemptied_cables())
-    names.emplace_back(network.name(network.endpoint_node(parts_->stations.endpoint_at(station))));
-  return names;
+  std::vector<std::string> reasons;
+  for (const auto& [doubt, station] : parts_->sandbox->doubts()) {
+    const NodeId endpoint = network.endpoint_node(parts_->stations.endpoint_at(station));
+    reasons.push_back(reason_for(doubt, network.name(endpoint)));
+  }
+  return reasons;
 }
 
 const Scratch* Edge::lend_scratch() const { return parts_->scratch ? &*parts_->scratch : nullptr; }

@@ -69,8 +69,6 @@ class Edge final : public EdgePort {
                                      uint32_t device = 0);
   // Sends SIGINT, kills what is left after `grace`, and returns when all have gone. Packets still flow.
   std::vector<AppOutcome> stop_apps(Nanos grace);
-  // After that: the names of the endpoints whose cable ended before it had passed on all that waited in it.
-  std::vector<std::string> cut_cables() const;
   // The applications' scratch files, for the controller. Null if they have none.
   const Scratch* lend_scratch() const;
   // As Scratch::keep(), once they and the controller have gone.
@@ -79,6 +77,8 @@ class Edge final : public EdgePort {
   void close_entry();
   // Ends the tasks. Packets still held are recorded as host_lost.
   void finish();
+  // After that: why what happened on its endpoints may not be what the result says.
+  std::vector<std::string> doubts() const;
 
   // Real packets' fates, and the releases of their last hops.
   Totals totals() const;

@@ -18,6 +18,11 @@ NeighbourSearch::NeighbourSearch(const Sandbox& sandbox, uint32_t station, const
   if (entry.state == Neighbour::kAsking) questions_ = entry.questions;
 }
 
+NeighbourSearch::NeighbourSearch(const Sandbox& sandbox, uint32_t station)
+    : NeighbourSearch(sandbox, station, {}, {}, Detail::kNoRoute, {}) {
+  outcome_ = if_unanswered_;
+}
+
 Detail NeighbourSearch::refusal() const {
   constexpr size_t kNotYetAdded = kBytesAwaitingNeighbour / 16;
   return questions_ && kernels_bytes_ + kNotYetAdded > kBytesAwaitingNeighbour ? if_unanswered_
@@ -61,6 +66,8 @@ void NeighbourSearch::add(const RealPacket& packet, RunTime released, uint8_t jo
 }
 
 void NeighbourSearch::write_rows(Accounts& accounts) {
+  if (has_unsure_packet_ && outcome_ != Detail::kNone)
+    sandbox_.note_doubt(StationDoubt::kMarkedRoute, station_);
   for (auto& [name, flow] : flows_) {
     const std::optional<IpSummary> ip =
         outcome_ == Detail::kNone ? std::nullopt : summarise(flow.first_packet);

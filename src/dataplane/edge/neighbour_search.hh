@@ -16,9 +16,15 @@ class NeighbourSearch {
   NeighbourSearch(const Sandbox& sandbox, uint32_t station, const IpAddress& address, const Neighbour& entry,
                   Detail if_unanswered, RunTime now);
 
+  // One that has failed already, for packets that the endpoint has no route for.
+  NeighbourSearch(const Sandbox& sandbox, uint32_t station);
+
   bool is_over() const { return outcome_.has_value(); }
   // Unless the kernel may have no room for another packet. It would discard an earlier one.
   Detail refusal() const;
+
+  // A packet that is recorded as delivered may depend on it, so its failure puts the result in doubt.
+  void add_unsure_packet() { has_unsure_packet_ = true; }
 
   void hear(const Neighbour& entry, RunTime now);
   void look(RunTime now);
@@ -51,6 +57,7 @@ class NeighbourSearch {
   RunTime last_look_ = began_;
   std::optional<uint32_t> questions_;  // Once the kernel has been seen to ask.
   std::optional<Detail> outcome_;
+  bool has_unsure_packet_ = false;
   size_t kernels_bytes_ = 0;
   std::map<std::string, Flow> flows_;  // By flow_of().
   std::vector<Row> rows_;

@@ -167,21 +167,25 @@ RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, 
   const std::string_view attributes = std::string_view{route}.substr(sizeof(rtmsg));
   if (type != RTN_UNICAST || raw_netlink::find(attributes, RTA_OIF) != bytes_of(kLanBridge))
     return {type != RTN_UNREACHABLE};
-  IpAddress next_hop = ip.destination;
-  std::ranges::copy(raw_netlink::find(attributes, RTA_GATEWAY), next_hop.bytes.begin());
+  // An IPv4 route may have a next hop in IPv6, which comes after its family.
+  const std::string_view via = raw_netlink::find(attributes, RTA_VIA);
+  IpAddress next_hop = via.empty() ? ip.destination : IpAddress{IpVersion::k6};
+  std::ranges::copy(via.empty() ? raw_netlink::find(attributes, RTA_GATEWAY) : via.substr(sizeof(rtvia)),
+                    next_hop.bytes.begin());
   return {true, next_hop};
 }
 
-std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
+std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, IpVersion version) {
   std::set<uint32_t> marks;
-  for (const std::string& rule : sandbox.list_rules(station, family_of(ip))) {
+  for (const std::string& rule : sandbox.list_rules(station, family_of(IpAddress{version}))) {
     const std::string_view attributes = std::string_view{rule}.substr(sizeof(fib_rule_hdr));
+    const std::string_view author = raw_netlink::find(attributes, FRA_PROTOCOL);
+    if (author == bytes_of(uint8_t{RTPROT_KERNEL}) || author == bytes_of(kOwnRoutingProtocol)) continue;
     // A rule for unmarked packets has only a mask.
     std::string_view mark = raw_netlink::find(attributes, FRA_FWMARK);
     if (mark.empty()) mark = raw_netlink::find(attributes, FRA_FWMASK);
-    if (!mark.empty()) marks.insert(header_at<uint32_t>(mark));
+    marks.insert(mark.empty() ? 0 : header_at<uint32_t>(mark));
   }
-  marks.erase(kListenersMark);
   return marks;
 }
 

@@ -27,14 +27,14 @@ struct RouteTaken {
   bool exists = false;
   std::optional<IpAddress> on_lan;  // The next hop, if it leads there.
 
-  bool operator==(const RouteTaken&) const = default;
+  auto operator<=>(const RouteTaken&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 // What the station's rules and routes now do with such a packet, if it comes by that link and has that mark.
 RouteTaken route_of(const Sandbox& sandbox, uint32_t link, const IpSummary& ip, uint32_t mark = 0);
 
-// The marks that programs' rules for such a packet's IP version look for.
-std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
+// The marks that programs' rules of that IP version look for. A rule that looks for none gives 0.
+std::set<uint32_t> marks_in_rules(const Sandbox& sandbox, uint32_t station, IpVersion version);
 
 // The station's entry for an address on its LAN.
 struct Neighbour {

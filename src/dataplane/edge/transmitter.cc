@@ -138,7 +138,10 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
   SegmentRun run = first_run_of(ready, due_by - tick_.length());
-  auto [refusal, search] = judge_arrival(place, run.first(), due_by);
+  auto [refusal, search, possible_searches] = judge_arrival(place, run.first(), due_by);
+  for (const std::shared_ptr<NeighbourSearch>& possible : possible_searches) {
+    if (std::ranges::count(searches_, possible) == 0) searches_.push_back(possible);
+  }
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;

@@ -19,7 +19,7 @@ struct IpAddress {
   std::array<uint8_t, 16> bytes{};  // IPv4 uses the first four.
 
   std::string text() const;
-  bool operator==(const IpAddress&) const = default;
+  auto operator<=>(const IpAddress&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct IpSummary {

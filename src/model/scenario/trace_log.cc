@@ -165,7 +165,7 @@ void cover_run(Reading& reading, Section& section, const DrawnTime& offset, Both
       refuse_holes(trace, from, to);
     }
   }
-  if (end == FileEnd::kUnstated && trace.is_log && trace.end && to > trace.end->overdue)
+  if (end == FileEnd::kUnstated && trace.end && to > trace.end->overdue)
     reject_early_end(reading, trace.file_name, "trace_end", trace.end->time, to);
 }
 

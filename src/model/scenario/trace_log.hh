@@ -5,7 +5,7 @@
 #include "model/scenario/reading.hh"
 
 // A table is a log if it has dates, sequence numbers or over ten rows. Any other is a schedule, whose rows
-// hold until the next, and its last for ever.
+// hold until the next. Only `trace_end` takes either past its end.
 namespace skein {
 
 // What a scenario says of its table.

@@ -101,6 +101,7 @@ class Judge {
     if (totals.emulator_drops > 0) degrade("skein had no room for {} packets", totals.emulator_drops);
     if (summary_.lost_records > 0) degrade("skein lost {} records", summary_.lost_records);
     for (const HostFacts& host : hosts_) {
+      for (const Doubt& doubt : host.doubts) degrade("{}", doubt.reason);
       for (const NotStored& fault : host.not_stored) {
         const std::string what = fault.folder.empty()
                                      ? "all of its records"

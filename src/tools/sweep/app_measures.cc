@@ -24,6 +24,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kStartOfFile = 100;
+
 // A program that is stopped loses what its buffer held, so its file may end in the middle of a number. No
 // usual buffer is smaller than this.
 std::string_view whole_lines(std::string_view text, FileMeans& means) {
@@ -71,6 +73,22 @@ Form form_of(const fs::path& extension, FileMeans& means) {
   return means.asked.front().entry->failure.value_or("").starts_with('/') ? Form::kPointer : Form::kLine;
 }
 
+// A capture holds other programs' JSON, and like other binary files it has a zero byte near its start. A text
+// that was truncated under its writer begins with some.
+bool is_text(std::string_view bytes) {
+  bytes.remove_prefix(std::min(bytes.find_first_not_of('\0'), bytes.size()));
+  return bytes.substr(0, kStartOfFile).find('\0') == std::string_view::npos;
+}
+
+void look_in_text(const fs::path& result, const fs::path& file, bool is_packed, FileMeans& means) {
+  if (!is_packed) {
+    const MappedFile mapped(ShortPath(result / file).get());
+    if (is_text(mapped.bytes())) look_for_error_objects(mapped.bytes(), means);
+  } else if (is_text(unpacked(open_data_file(result, file), kStartOfFile, means).bytes)) {
+    look_for_error_objects(unpacked(open_data_file(result, file), kLargestSearchedFile, means).bytes, means);
+  }
+}
+
 void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& found) {
   const fs::path file = fs::path{"apps"} / means.file;
   std::string lower = file.filename();
@@ -78,11 +96,7 @@ void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& fou
   const fs::path kind = lower;
   const bool is_packed = kind.extension() == ".gz";
   const Form form = form_of((is_packed ? kind.stem() : kind).extension(), means);
-  if (form != Form::kPointer) {
-    const MappedFile mapped(ShortPath(result / file).get());
-    if (trimmed(mapped.bytes().substr(0, 100)).starts_with('{'))
-      look_for_error_objects(mapped.bytes(), means);
-  }
+  if (form != Form::kPointer) look_in_text(result, file, is_packed, means);
   if (form == Form::kNone) return found.other_files.push_back(means.file);
   const size_t limit = means.asked.empty() ? kLargestMeasuredFile : kLargestNamedFile;
   const bool is_searched = !signs_of_failure(means, form).empty();

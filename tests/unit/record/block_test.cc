@@ -41,6 +41,7 @@ std::vector<Record> one_of_each_kind() {
       LostRecords{3},
       PathSample{run_time(1), {NodeId{1}}, {{1, 2}}},
       NotStored{"full", "/apps"},
+      Doubt{"why"},
       Platform{"6.1"},
       AppliedChange{EpochId{4}, "[[changes]]"},
       Waits{.time = run_time(9), .for_peer = {Nanos{1}, Nanos{2}}, .busiest_load = 0.5, .stolen = Nanos{3}},

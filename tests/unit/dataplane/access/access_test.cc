@@ -17,10 +17,10 @@ class OneWay {
  public:
   explicit OneWay(std::string_view settings, EndpointId endpoint = EndpointId{0},
                   Direction direction = Direction::kUp, const std::string& trace = "")
-      : network(
-            load_bundle({{"trace.csv", trace},
-                         {"scenario.toml",
-                          fmt::format(R"({}
+      : network(load_bundle(
+            {{"trace.csv", trace},
+             {"scenario.toml",
+              fmt::format(R"({}
           gateways = [{{ name = "g", lat = 50, lon = 9 }}]
           endpoints = [{{ name = "a", lat = 50, lon = 0{} }}, {{ name = "server", gateway = "g", ground_delay = "5 ms" }}]
           time.dilation = 30
@@ -29,7 +29,8 @@ class OneWay {
           terminal.down_rate = "8 Mbit/s"
           terminal.queue = "200 ms"
           {})",
-                                      kStarlink, trace.empty() ? "" : ", trace = 'trace.csv'", settings)}})),
+                          kStarlink, trace.empty() ? "" : ", trace = 'trace.csv', trace_end = 'hold'",
+                          settings)}})),
         endpoint_(endpoint),
         direction_(direction) {}
 

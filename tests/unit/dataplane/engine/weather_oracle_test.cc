@@ -134,7 +134,8 @@ TEST_P(WeatherOracle, SharesRampsRainAndScaledLinksEndAsInThePlainModel) {
   toml += random_fades(random_);
   compare(toml, {{pick(random_, {"endpoints.home.trace=shares.csv", "endpoints.home.trace=rates.csv"}),
                   pick(random_, {"endpoints.alone.trace=shares.csv", "endpoints.alone.trace=rates.csv"}),
-                  "endpoints.plane.trace=shares.csv"}});
+                  "endpoints.plane.trace=shares.csv", "endpoints.home.trace_end=hold",
+                  "endpoints.alone.trace_end=hold", "endpoints.plane.trace_end=hold"}});
 }
 
 TEST_P(WeatherOracle, AMovingMemberOfACellEndsAsInThePlainModel) {

@@ -199,7 +199,7 @@ TEST(Misreading, ATrackAndATraceOfOneDriveDoNotPartUnasked) {
 
 TEST(Misreading, EmptyRowsAtALogsStartAreAHole) {
   const Endpoint endpoint =
-      endpoint_with(kTraced + "trace_holes = 'outage'", "time_s,rtt_ms\n0,\n1,\n2,40\n3,41\n4,42\n");
+      endpoint_with(kHeldTrace + "trace_holes = 'outage'", "time_s,rtt_ms\n0,\n1,\n2,40\n3,41\n4,42\n");
   const StepSeries& loss = endpoint.up_trace.loss;
   ASSERT_FALSE(loss.empty());
   EXPECT_EQ(loss.at(RunTime{std::chrono::milliseconds{1999}}).value, 1);

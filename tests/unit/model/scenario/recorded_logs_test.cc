@@ -27,12 +27,12 @@ void expect_refused_since_format_4(const std::string& keys, const std::string& t
 
 TEST(RecordedTrace, TheLinkIsItsOwnUntilTheFirstRow) {
   const std::string text = "time_s,loss,up_rate,down_rate,delay_ms\n5,1,1 Mbit/s,10 %,80\n7,0,,,\n";
-  const Endpoint late = traced(text);
+  const Endpoint late = endpoint_with(kHeldTrace, text);
   for (const StepSeries& series : {late.up_trace.loss, late.up_trace.rate_bps, late.up_trace.delay_ns})
     EXPECT_EQ(series.measured_from(), RunTime{5s});
   EXPECT_EQ(late.down_trace.rate_bps.at(RunTime{4s}).value, 1);
 
-  const Scenario stored = scenario_with(kTraced, text, {{"format=8"}});
+  const Scenario stored = scenario_with(kHeldTrace, text, {{"format=8"}});
   EXPECT_EQ(stored.endpoints[0].up_trace.loss.at(RunTime{}).value, 1);
   EXPECT_THAT(stored.warnings, Contains(HasSubstr("until the value on line 2")));
 }
@@ -136,16 +136,17 @@ TEST(RecordedTrace, AnEmptyColumnHidesNoOther) {
        {"time_s,rate_mbps,up_mbps\n0,10,\n1,20,\n", "time_s,rate_mbps,up_mbps\n0,10,\n1,30,20\n",
         "time_s,rate_mbps,capacity_mbps\n0,,10\n1,,20\n",
         "time_ms,time_s,rate_kbps,rate_mbps\n,0,,10\n,1,,20\n"}) {
-    const Scenario scenario = scenario_with(kTraced, text);
+    const Scenario scenario = scenario_with(kHeldTrace, text);
     EXPECT_EQ(scenario.endpoints[0].up_trace.rate_bps.at(RunTime{}).value, 10e6) << text;
     EXPECT_EQ(scenario.endpoints[0].up_trace.rate_bps.at(RunTime{1s}).value, 20e6) << text;
     EXPECT_THAT(scenario.warnings, Each(HasSubstr(R"(are empty: "up_mbps")"))) << text;
   }
   EXPECT_THAT(scenario_with(kTracked, "time_s,lat,lon,alt_m\n0,48,9,\n").warnings,
               ElementsAre(HasSubstr(R"(are empty: "alt_m")")));
-  EXPECT_EQ(traced("time_s,delay_ms,rtt_ms\n0,,40\n").down_trace.delay_ns.greatest(), 20e6);
+  EXPECT_EQ(endpoint_with(kHeldTrace, "time_s,delay_ms,rtt_ms\n0,,40\n").down_trace.delay_ns.greatest(),
+            20e6);
 
-  const Scenario stored = as_stored(kTraced, "time_s,rate_mbps,up_mbps,delay_ms,rtt_ms\n0,10,,,40\n");
+  const Scenario stored = as_stored(kHeldTrace, "time_s,rate_mbps,up_mbps,delay_ms,rtt_ms\n0,10,,,40\n");
   EXPECT_TRUE(stored.endpoints[0].up_trace.rate_bps.empty());
   EXPECT_TRUE(stored.endpoints[0].up_trace.delay_ns.empty());
   EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11")));
@@ -186,7 +187,7 @@ TEST(RecordedTrace, AHoleIsAnOutageOrHoldsAsTheScenarioSays) {
   }
   expect_refused_since_format_4(kTraced, pings("no row"), "a hole");
   EXPECT_EQ(as_stored(kTraced, pings("0")).endpoints[0].up_trace.delay_ns.at(RunTime{4s}).value, 0);
-  EXPECT_THAT(scenario_with(kTraced, pings("no row", 0), {{"format=10"}}).warnings,
+  EXPECT_THAT(scenario_with(kHeldTrace, pings("no row", 0), {{"format=10"}}).warnings,
               ElementsAre(HasSubstr("a hole")));
 }
 
@@ -240,7 +241,7 @@ TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
 }
 
 TEST(RecordedTrace, AnOutageKeepsTheLossAroundIt) {
-  const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'\ntrace_offset = '11 s'",
+  const StepSeries loss = endpoint_with(kHeldTrace + "trace_holes = 'outage'\ntrace_offset = '11 s'",
                                         "time_s,loss\n0,0.1\n1,0.2\n2,0.3\n9,0.4\n10,0.5\n11,0.5\n")
                               .up_trace.loss;
   std::vector<double> shares;
@@ -250,14 +251,14 @@ TEST(RecordedTrace, AnOutageKeepsTheLossAroundIt) {
 
 TEST(RecordedTrace, ALogMayEndInAnOutage) {
   const Endpoint endpoint =
-      endpoint_with(kTraced + "trace_holes = 'outage'", "time_s,rtt_ms\n0,40\n1,41\n2,\n3,\n");
+      endpoint_with(kHeldTrace + "trace_holes = 'outage'", "time_s,rtt_ms\n0,40\n1,41\n2,\n3,\n");
   EXPECT_THAT(endpoint.up_trace.loss.at(RunTime{2s}), testing::FieldsAre(1, RunTime{2s}, kNever));
 }
 
 TEST(RecordedTrace, UnevenStepsAStatedOutageAndAHoleOutsideTheRunNeedNoWord) {
   for (const char* text :
        {"time_s,rate_mbps\n0,1\n1.5,2\n7,3\n30,4\n31,5\n", "time_s,rate_mbps\n0,1\n1,2\n2,0\n30,4\n31,5\n"})
-    EXPECT_THAT(scenario_with(kTraced, text).warnings, IsEmpty()) << text;
+    EXPECT_THAT(scenario_with(kHeldTrace, text).warnings, IsEmpty()) << text;
   EXPECT_THAT(scenario_with(kHeldTrace + "trace_offset = '8 s'", pings("no row")).warnings, IsEmpty());
 }
 
@@ -311,11 +312,11 @@ TEST(RecordedLog, TimesThatCannotBeMeantAreRefused) {
 }
 
 TEST(RecordedLog, RowsThatMayBeCutOrShiftedAreRefused) {
-  expect_refused_since_format_4(kTraced, "time_s rate_mbps delay_ms\n0 50 20\n1 20\n",
+  expect_refused_since_format_4(kHeldTrace, "time_s rate_mbps delay_ms\n0 50 20\n1 20\n",
                                 "line 3 has 2 of the 3");
-  expect_refused_since_format_4(kTraced, "time_s,rate_mbps,delay_ms\n0,50,20\n1,5", "may be cut short");
+  expect_refused_since_format_4(kHeldTrace, "time_s,rate_mbps,delay_ms\n0,50,20\n1,5", "may be cut short");
   expect_refused_since_format_4(kTracked, "time_s,position\n0,\"48,9,100\"\n", "over two numbers");
-  EXPECT_THAT(scenario_with(kTraced, "time_s,rate_mbps,delay_ms\n0,50,20\n1,5\n").warnings,
+  EXPECT_THAT(scenario_with(kHeldTrace, "time_s,rate_mbps,delay_ms\n0,50,20\n1,5\n").warnings,
               ElementsAre(HasSubstr("too few values")));
 }
 
@@ -324,14 +325,14 @@ TEST(RecordedLog, ACommaTooManyInEveryRowIsRefusedOnlyIfItMaySplitANumber) {
        {std::pair{"time_s,up_kbps,down_kbps\n0,2,500,\n1,1,500.5,\n", R"("up_kbps" may have a thousands)"},
         {"time_s,up_kbps,down_kbps\n0,2,30\n1,1,500,\n", "line 3 has more values"},
         {"time_s,up_mbps,note\n0,10,5,\n1,9,25,\n", "where a remark belongs"}}) {
-    EXPECT_THAT(refusal_of([&, &text = text] { traced(text); }), HasSubstr(cause)) << text;
-    EXPECT_THAT(scenario_with(kTraced, text, {{"format=9"}}).warnings, Contains(HasSubstr(cause)));
+    EXPECT_THAT(refusal_of([&, &text = text] { endpoint_with(kHeldTrace, text); }), HasSubstr(cause)) << text;
+    EXPECT_THAT(scenario_with(kHeldTrace, text, {{"format=9"}}).warnings, Contains(HasSubstr(cause)));
   }
   for (const char* const text :
        {"time_s,up_kbps,down_kbps\n0,2,500,\n1,2,50,\n", "time_s,up_kbps,down_kbps\n0,2.0,500,\n",
         "time_s;up_kbps;down_kbps\n0;2;500;\n", "time_s,up_kbps,down_kbps,\n0,2,500,\n",
         "time_s,up_kbps,error\n0,2,0,\n", "time_s,up_kbps,note\n0,2,a,\n"})
-    EXPECT_EQ(traced(text).settings.up.rate_bps, 2000) << text;
+    EXPECT_EQ(endpoint_with(kHeldTrace, text).settings.up.rate_bps, 2000) << text;
 }
 
 TEST(RecordedTrace, AHoleMayFollowARowInWhichOnlyOneDirectionIsDown) {

@@ -35,18 +35,21 @@ TEST(TraceFile, AHeadingsUnitKeepsItsCaseAndItsSigns) {
       {"rateMbps", 5e6},   {"RATE_MBPS", 5e6},       {"rate (mbps)", 5e6},       {"rate_Mbit/s", 5e6},
       {"rate_KBps", 40e3}, {"rate_MiB/s", 40 << 20}, {"rate_kbps (kbit/s)", 5e3}};
   for (const auto& [heading, rate_bps] : rates)
-    EXPECT_EQ(traced("time_s," + heading + "\n0,5000\n").up_trace.rate_bps.greatest(), 1000 * rate_bps)
+    EXPECT_EQ(endpoint_with(kHeldTrace, "time_s," + heading + "\n0,5000\n").up_trace.rate_bps.greatest(),
+              1000 * rate_bps)
         << heading;
   for (const std::string heading : {"loss_%", "Loss %", "% loss", "loss%", "LOSS_PCT", "loss [percent]"})
-    EXPECT_EQ(traced("time_s," + heading + "\n0,0.5\n").up_trace.loss.greatest(), 0.005) << heading;
+    EXPECT_EQ(endpoint_with(kHeldTrace, "time_s," + heading + "\n0,0.5\n").up_trace.loss.greatest(), 0.005)
+        << heading;
   const std::vector<std::pair<std::string, Nanos>> times{{"time_\u00b5s", 7us},  {"t/\u03bcs", 7us},
                                                          {"# TimeMs", 7ms},      {"time_stamp_sec", 7s},
                                                          {"Time (Seconds)", 7s}, {"time_min", 7min}};
   for (const auto& [heading, time] : times)
-    EXPECT_EQ(traced(heading + ",loss\n0,0\n7,1\n").up_trace.loss.at(RunTime{}).end, RunTime{time})
+    EXPECT_EQ(endpoint_with(kHeldTrace, heading + ",loss\n0,0\n7,1\n").up_trace.loss.at(RunTime{}).end,
+              RunTime{time})
         << heading;
 
-  const LinkTrace spaced = traced("time (s) loss % delay (ms)\n0 0.5 20\n").up_trace;
+  const LinkTrace spaced = endpoint_with(kHeldTrace, "time (s) loss % delay (ms)\n0 0.5 20\n").up_trace;
   EXPECT_EQ(spaced.loss.greatest(), 0.005);
   EXPECT_EQ(spaced.delay_ns.greatest(), 20e6);
 }
@@ -65,7 +68,7 @@ TEST(TraceFile, AHeadingThatMayMeanSomethingElseIsNamed) {
 }
 
 TEST(TraceFile, ACellForBothWaysChangesBothWhateverCameBefore) {
-  const Endpoint traced = endpoint_with(kTraced, "time_s,rate_mbps,up_mbps\n0,9,2\n1,,3\n2,5,\n");
+  const Endpoint traced = endpoint_with(kHeldTrace, "time_s,rate_mbps,up_mbps\n0,9,2\n1,,3\n2,5,\n");
   for (const auto& [second, up, down] : {std::tuple{0s, 2e6, 9e6}, {1s, 3e6, 9e6}, {2s, 5e6, 5e6}}) {
     EXPECT_EQ(traced.up_trace.rate_bps.at(RunTime{second}).value, up);
     EXPECT_EQ(traced.down_trace.rate_bps.at(RunTime{second}).value, down);

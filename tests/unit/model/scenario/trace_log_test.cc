@@ -161,7 +161,16 @@ TEST(TraceEnd, ALogThatEndsBeforeTheRunIsRefused) {
   }
   EXPECT_THAT(scenario_with(kTraced, rates(60)).warnings, IsEmpty());
   EXPECT_THAT(refusal(kTraced + "trace_offset = [0, '31 s']", rates(90)), HasSubstr("until 91 s"));
-  EXPECT_EQ(traced(rates(10)).up_trace.rate_bps.at(RunTime{50s}).value, 10e6);
+}
+
+TEST(TraceEnd, SoIsAShortTableUnlessItHasOneRow) {
+  for (const int rows : {2, 10}) {
+    EXPECT_THAT(refusal(kTraced, rates(rows)), HasSubstr(fmt::format("ends at {} s", rows)));
+    EXPECT_EQ(endpoint_with(kHeldTrace, rates(rows)).up_trace.rate_bps.at(RunTime{50s}).value, rows * 1e6);
+    const Scenario stored = scenario_with(kTraced, rates(rows), {{"format=10"}});
+    EXPECT_EQ(stored.endpoints[0].up_trace.rate_bps.at(RunTime{50s}).value, rows * 1e6);
+  }
+  EXPECT_EQ(traced(rates(1)).up_trace.rate_bps.at(RunTime{50s}).value, 1e6);
 }
 
 TEST(TraceEnd, SoIsOneWhoseOtherColumnsGoOn) {

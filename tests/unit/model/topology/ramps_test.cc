@@ -62,8 +62,9 @@ TEST(Shares, FollowEachSlotsDrawTheElevationAndATrace) {
   expect_down_rates(with_events("", own + ", trace = 'f'", "time_s,rate (%)\n0,50\n"), expected);
   for (double& rate : expected) rate /= 4;
   expect_down_rates(with_events(half, own + ", trace = 'f'", "time_s,down_rate\n0,25 %\n"), expected);
-  expect_down_rates(with_events(half, own + ", trace = 'f'", "time_s,rate_mbps\n0,8\n1,0\n1.5,4\n"),
-                    {4, 1, 2});
+  expect_down_rates(
+      with_events(half, own + ", trace = 'f', trace_end = 'hold'", "time_s,rate_mbps\n0,8\n1,0\n1.5,4\n"),
+      {4, 1, 2});
 }
 
 TEST(Shares, AreNotScaled) {

@@ -244,6 +244,16 @@ TEST_F(Measures, OnlyJsonInWhatAnApplicationPrintsCanFailIt) {
   EXPECT_THAT(found.measurements, testing::IsEmpty());
 }
 
+TEST_F(Measures, AnErrorObjectAfterOtherTextFailsTheRunButNotOneInACapture) {
+  using namespace std::string_literals;
+  const std::string error = R"({"errormsg":"gone"})";
+  for (const std::string name : {"c.log", "c.txt", "c", "c.log.gz"}) {
+    for (const std::string& before : {"starting\n"s, "[12:00:01] "s, "\0\0rotated\n"s})
+      EXPECT_THAT(of_file(name, before + error).failures, ElementsAre(HasSubstr("gone"))) << name << before;
+  }
+  EXPECT_THAT(of_file("c.pcap", "\xd4\xc3\xb2\xa1\x02\0\x04\0"s + error).failures, testing::IsEmpty());
+}
+
 TEST_F(Measures, AnyOtherFailureCanBeNamed) {
   for (const auto& [name, good, bad, keys] : std::vector<std::array<std::string, 4>>{
            {"q.json", R"({"p": [{"rtt": 1, "fehler": null}]})", R"({"p": [{"fehler": "weg"}]})",
