@@ -118,7 +118,6 @@ USERS = {
         ({"record": {"loads": True}}, (), "record.loads"),
         ({"record": {"buckets": True}}, (), "record.buckets"),
         ({"handover": {"by_apps": True}}, (), "handover.by_apps"),
-        ({}, ("--hosts", 2), "one host"),
         ({}, ("--set", "background.lead=5ms"), "too short"),
     ],
 )

@@ -64,8 +64,13 @@ def _tenures(result: Result) -> dict[str, list[tuple[int, str]]]:
 
 
 def check_hops(evidence: Evidence) -> Iterator[str]:
-    """Only those between satellites: an endpoint's links are on its own host."""
+    """Only those between satellites: an endpoint's links are on its own host.
+
+    With a lead, the front's host has every satellite for real packets.
+    """
     tenures = _tenures(evidence.result)
+    if front := evidence.result.summary.get("front_host"):
+        tenures = dict.fromkeys(tenures, [(0, front)])
     for hop in evidence.result.table("hops"):
         if tenures.keys() >= {hop["from"], hop["to"]} and hop["host"] not in evidence.result.lost_hosts:
             host = next(host for since, host in tenures[hop["from"]] if since <= hop["arrived_ns"])

@@ -156,7 +156,9 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
   epochs.links += kept;
   SlotSize slot = found.largest_slot;
   slot.rows_elsewhere =
-      network.satellites() - static_cast<size_t>(std::ranges::count(placement.host_of_satellite, host));
+      placement.front
+          ? 0
+          : network.satellites() - static_cast<size_t>(std::ranges::count(placement.host_of_satellite, host));
   const auto endpoints = static_cast<double>(std::ranges::count(placement.host_of_endpoint, host));
   return kProcessBytes + kSlabBytes * plan.slabs() +
          (edge ? kEdgeThreadBytes * plan.edge_shares + kEndpointBytes * endpoints : 0) +
@@ -203,8 +205,9 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
   for (const HostRoom& room : rooms) {
     const auto host = static_cast<HostId>(all.size());
     HostNeeds& needs = all.emplace_back();
-    needs.plan =
-        plan_threads(network, demand, placement, room.thread_request(placement.shares[index_of(host)]));
+    ThreadRequest request = room.thread_request(placement.shares[index_of(host)]);
+    request.follows_front = placement.front.value_or(host) != host;
+    needs.plan = plan_threads(network, demand, placement, request);
     const Workload load{found, placement, host, room.hop_ns / 1e9};
     const double most = most_busy(placement.hosts);
     needs.workers =

@@ -10,7 +10,9 @@ inline auto fields(Failure& m) { return std::tie(m.kind, m.message); }
 inline auto fields(Reserve& m) { return std::tie(m.run); }
 inline auto fields(HostReserved& m) { return std::tie(m.least_order, m.cores, m.memory_bytes, m.machine); }
 inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop, m.packets); }
-inline auto fields(HostForm& m) { return std::tie(m.speed, m.is_slow, m.rests, m.network_cores); }
+inline auto fields(HostForm& m) {
+  return std::tie(m.speed, m.is_slow, m.rests, m.network_cores, m.has_front);
+}
 inline auto fields(FolderRules& m) { return std::tie(m.inputs, m.ignored, m.outputs); }
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,

@@ -69,6 +69,7 @@ struct HostForm {
   double speed = 0;                     // As speeds_of() gives it, or 0 if it was not measured.
   bool is_slow = false, rests = false;  // As in HostPower.
   std::optional<double> network_cores;  // As in ThreadRequest.
+  bool has_front = false;               // As in HostPower.
 };
 
 // What one host is to run. Answer: Done, once the run has started.

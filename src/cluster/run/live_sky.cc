@@ -32,7 +32,7 @@ LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, co
 
 RunTime LiveSky::drawn_once_agreed() const {
   constexpr Nanos kToAgree = std::chrono::milliseconds{25};
-  return std::max(engine_.progress(), RunTime{}) + kToAgree + kSettleAhead;
+  return std::max(engine_.workers_progress(), RunTime{}) + kToAgree + kSettleAhead;
 }
 
 // The epoch is far enough ahead to be agreed on and built before a worker needs it. If that takes longer, the
@@ -107,7 +107,7 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
   const RunTime start = network_.epoch_start(epoch);
   const RunTime end = back_at_[index_of(host)] = spare.empty() ? kNever : network_.epoch_start(back);
   allowance_.open_until(std::max(clock_.now(), network_.epoch_start(back)) + kToSettle);
-  engine_.take_down(host, start);
+  engine_.take_down(host, start, end);
   taken_down_ |= only(host);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
@@ -124,9 +124,10 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
   add(reader_.read(take_down(name, satellites, end), start), epoch);
 }
 
-// Even epochs with no births take some time, in which the clock goes on.
+// Even epochs with no births take some time, in which the clock goes on. A lead makes up for a loss instead.
 uint64_t LiveSky::end_of_arrears() const {
-  if (plan_.offline || network_.scenario().traffic.empty()) return 0;
+  const Scenario& scenario = network_.scenario();
+  if (plan_.offline || scenario.traffic.empty() || scenario.background.has_lead()) return 0;
   const RunTime now = clock_.now();
   const Nanos behind = now - engine_.progress(), to_catch_up = behind / 5;
   if (behind < SkipAllowance::kSoonMadeUp || now + to_catch_up <= skipped_until_) return 0;

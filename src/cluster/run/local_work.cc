@@ -42,7 +42,8 @@ std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const P
   if (plan_.no_moves || !layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
   if (!balance_) {
     balance_.emplace(plan_, *layout_->placement.cutter,
-                     Circumstances{plan_.offline, is_light(layout_->demand), peers_.mesh().is_one_machine()});
+                     Circumstances{plan_.offline || layout_->placement.front, is_light(layout_->demand),
+                                   peers_.mesh().is_one_machine()});
   }
   return balance_->look(hosts, sky_->placement(), sky_->placed_at());
 }

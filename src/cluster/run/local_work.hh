@@ -87,6 +87,7 @@ class LocalWork final : public RunWork {
  private:
   void build();
   void start_control(const Cores& cores);
+  void gain_lead();
   void save_scenario();
   void stand_by_to_stop_applications();
   void give_grace(Nanos grace);

@@ -19,6 +19,7 @@ Scenario scenario_to_rehearse(const AskRehearsal& request) {
   Scenario scenario = load_bundle(decode_bundle(request.plan.bundle));
   const RunTime peak = busiest_moment(scenario);
   scenario.duration = std::max(scenario.duration, request.longest);
+  scenario.background.lead = Nanos{0};  // It would hide the stalls by which the front's host is chosen.
   for (Traffic& traffic : scenario.traffic) {
     traffic.start = is_running(traffic, peak) ? RunTime{} : RunTime{scenario.duration};
     traffic.stop = kNever;

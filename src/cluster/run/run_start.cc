@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/spare_pages.hh"
 #include "cluster/run/local_work.hh"
@@ -73,6 +74,7 @@ RunRules LocalWork::prepare() {
   }
   build();
   stand_by_to_stop_applications();
+  if (layout_->placement.front && !plan_.offline) gain_lead();
   failures_.check();
   save_scenario();
   const Scenario& scenario = layout_->network.scenario();
@@ -86,7 +88,8 @@ RunRules LocalWork::prepare() {
           .offline = plan_.offline,
           .stop_on_host_loss = scenario.stop_on_host_loss,
           .is_replay = plan_.replay && !starts_controller(plan_, scenario),
-          .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync,
+          .sync = plan_.offline || plan_.hosts.size() == 1 || layout_->placement.front ? Sync::kExact
+                                                                                       : plan_.sync,
           .timeout = {plan_.host_timeout},
           .ending_apps = std::move(ending_apps),
           .start_period = scenario.handover.wall_clock ? scenario.handover.slot : 1ns,
@@ -137,6 +140,18 @@ void LocalWork::build() {
   sky_.emplace(plan_, *layout_, self_, peers_.mesh().clock(), shard_->engine(), part_);
   affinity_.move_housekeeping(layout_->threads.other_cores);
   start_control(app_cores);
+}
+
+// RunLife refuses to start once a host is lost.
+void LocalWork::gain_lead() {
+  Mesh& mesh = peers_.mesh();
+  Engine& engine = shard_->engine();
+  engine.run_ahead(mesh.frame_tasks());
+  if (plan_.hosts.size() > 1) mesh.start(engine.peer_port());
+  while (!engine.is_ahead() && mesh.lost() == 0 && !mesh.was_paused()) {
+    failures_.check();
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 // Every host keeps it, so that either side of a partition can make a result.

@@ -4,6 +4,7 @@
 #include "base/random.hh"
 #include "base/thread_failures.hh"
 #include "cluster/run/answer_gate.hh"
+#include "model/placement/front_placement.hh"
 #include "model/scenario/devices.hh"
 #include "model/traffic/least_sample.hh"
 
@@ -39,7 +40,22 @@ HostForm form_of(const RunPlan& plan, HostId host) {
   return index_of(host) < plan.forms.size() ? plan.forms[index_of(host)] : HostForm{};
 }
 
-ThreadRequest thread_request(const RunPlan& plan, const HostForm& form, bool has_network, double share) {
+std::vector<HostPower> with_forms(std::vector<HostPower> powers, const RunPlan& plan) {
+  for (size_t at = 0; at < std::min(powers.size(), plan.forms.size()); ++at) {
+    powers[at].is_slow = plan.forms[at].is_slow;
+    powers[at].rests = plan.forms[at].rests;
+    powers[at].has_front = plan.forms[at].has_front;
+  }
+  return powers;
+}
+
+ThreadRequest thread_request(const Network& network, const RunPlan& plan, HostId host, bool has_network,
+                             double share) {
+  const std::optional<HostId> front = place_front(
+      network.scenario(), plan.hosts, with_forms(std::vector<HostPower>(plan.hosts.size()), plan));
+  // It then only follows the flows and takes the feed in.
+  constexpr unsigned kWorkersBesideFront = 2;
+  const bool is_spared = front == host && form_of(plan, host).rests;
   // Hosts that share their cores would all pin their workers to the same ones.
   return {.cores = plan.hosts_sharing_cores > 1 ? Cores{} : plan.cores,
           .workers = plan.workers,
@@ -47,15 +63,18 @@ ThreadRequest thread_request(const RunPlan& plan, const HostForm& form, bool has
           .offline = plan.offline,
           .has_network = has_network,
           .share = share,
-          .network_cores = form.network_cores,
-          .replayed_packets = plan.replay ? plan.replay->packets : 0};
+          .network_cores = form_of(plan, host).network_cores,
+          .replayed_packets = plan.replay ? plan.replay->packets : 0,
+          .follows_front = front && front != host,
+          .most_workers = is_spared ? kWorkersBesideFront : kMaxWorkers};
 }
 
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
-HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm form, bool has_network) {
+HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostId host, bool has_network) {
+  const HostForm form = form_of(plan, host);
   const auto hosts = static_cast<unsigned>(plan.hosts.size());
-  const unsigned workers =
-      workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, form, has_network, 0));
+  const unsigned workers = workers_with_a_core(layout.network, layout.demand, hosts,
+                                               thread_request(layout.network, plan, host, has_network, 0));
   const bool matters = plan.hosts_sharing_cores < hosts && !is_light(layout.demand) && !form.rests;
   const double speed = !matters              ? 0
                        : !plan.forms.empty() ? form.speed / workers
@@ -63,32 +82,17 @@ HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm for
   return {workers, speed, has_network};
 }
 
-std::vector<HostPower> powers_of(const ShardLayout& layout, const RunPlan& plan, HostId host,
-                                 bool has_network, const ShardLayout::ExchangePowers& exchange) {
-  std::vector<HostPower> powers = exchange(own_power(layout, plan, form_of(plan, host), has_network));
-  for (size_t at = 0; at < std::min(powers.size(), plan.forms.size()); ++at) {
-    powers[at].is_slow = plan.forms[at].is_slow;
-    powers[at].rests = plan.forms[at].rests;
-  }
-  return powers;
-}
-
-Scenario fit_for(const RunPlan& plan, Scenario scenario) {
-  if (scenario.background.has_lead() && plan.hosts.size() > 1)
-    throw InputError("background.lead works on one host only; run without it, or on one host");
-  return scenario;
-}
-
 }  // namespace
 
 ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
                          const ExchangePowers& exchange)
-    : network(fit_for(plan, std::move(scenario))),
+    : network(std::move(scenario)),
       demand(network),
-      placement(place(network, demand, plan.hosts, powers_of(*this, plan, host, has_network, exchange))),
-      threads(plan_threads(
-          network, demand, placement,
-          thread_request(plan, form_of(plan, host), has_network, placement.shares[index_of(host)]))),
+      placement(place(network, demand, plan.hosts,
+                      with_forms(exchange(own_power(*this, plan, host, has_network)), plan))),
+      threads(
+          plan_threads(network, demand, placement,
+                       thread_request(network, plan, host, has_network, placement.shares[index_of(host)]))),
       end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {
   require_sound_sample(network, demand);
 }
@@ -97,6 +101,7 @@ Shard::Shard(const ShardSetup& setup)
     : layout_(setup.layout),
       clock_(setup.clock),
       part_(setup.recorder),
+      keeps_time_(!setup.plan.offline),
       environment_(setup.plan.environment.empty() ? own_environment() : setup.plan.environment),
       fence_(setup.tenure),
       engine_(engine_setup(setup, fence_)),
@@ -104,6 +109,10 @@ Shard::Shard(const ShardSetup& setup)
   if (setup.plan.replay) {
     part_.stop_at(layout_.end);
     engine_.stop_traffic(layout_.end);
+  }
+  if (layout_.placement.front.value_or(setup.host) != setup.host) {
+    followed_epochs_.emplace(1, part_);
+    return;
   }
   // Even with no packets to replay, it records the endpoints' handovers and links.
   if (setup.plan.replay || (setup.plan.offline && layout_.network.endpoints() > 0)) {
@@ -139,7 +148,6 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
-  engine_.run_ahead();
 }
 
 Shard::~Shard() {
@@ -148,7 +156,11 @@ Shard::~Shard() {
 
 void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> network) {
   std::vector<Task*> tasks = edge_ ? edge_->tasks() : std::vector<Task*>{};
-  tasks.insert(tasks.end(), network.begin(), network.end());
+  if (layout_.placement.front) {
+    engine_.run_ahead({network.begin(), network.end()});
+  } else {
+    tasks.insert(tasks.end(), network.begin(), network.end());
+  }
   EdgePort* edge = edge_ ? &*edge_ : nullptr;
   if (replay_edge_) {
     edge = &*replay_edge_;
@@ -161,7 +173,7 @@ void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> netw
   takes_guests_ = true;
 }
 
-RunTime Shard::now() const { return edge_ ? clock_.now() : engine_.progress(); }
+RunTime Shard::now() const { return keeps_time_ ? clock_.now() : engine_.progress(); }
 
 std::unique_ptr<GuestProcess> Shard::exec(EndpointId endpoint, const AskExec& request, FileDescriptor in,
                                           FileDescriptor out, FileDescriptor err) {
@@ -233,6 +245,8 @@ std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
       paths_.sample_last(cursor_.at(present_), std::max(end_, present_), paths);
     const Epoch* const epoch = digested_ < reached ? cursor_.try_at(digested_) : nullptr;
     if (epoch == nullptr) break;
+    if (followed_epochs_ && epoch->start < RunTime{layout_.network.scenario().duration})
+      followed_epochs_->apply(0, *epoch, epoch->start, /*waited=*/false, /*is_after_end=*/false);
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
     if (epoch->start < end_ || (edge_ && epoch->start > end_)) paths_.sample(*epoch, paths);

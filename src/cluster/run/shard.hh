@@ -11,6 +11,7 @@
 #include "dataplane/edge/edge.hh"
 #include "dataplane/edge/replay_shares.hh"
 #include "dataplane/engine/engine.hh"
+#include "dataplane/engine/ledger.hh"
 #include "record/part_writer.hh"
 #include "results/merge/path_sampler.hh"
 
@@ -73,9 +74,10 @@ class Shard {
   void lose(HostId peer);
   // Of those hosts' endpoints. The log may take a host down that this one still reaches.
   void end_notices_of(HostSet hosts);
+  bool follows_front() const { return followed_epochs_.has_value(); }
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
-  bool is_fenced() const { return edge_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
+  bool is_fenced() const { return keeps_time_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
   std::vector<HostStall> take_stalls() {
     is_fenced();
     return fence_.take_stalls();
@@ -103,6 +105,9 @@ class Shard {
   const ShardLayout& layout_;
   const RunClock& clock_;
   PartWriter& part_;
+  const bool keeps_time_;
+  std::optional<Ledger>
+      followed_epochs_;  // Another host has the front. They are recorded as that passes them.
   HostSet without_notices_ = 0;
   std::vector<std::string> environment_;
   mutable Fence fence_;

@@ -48,7 +48,7 @@ class EndpointLinks {
 
   // Whether a host that wakes from a stall would have room for twice what this one holds, from every host.
   bool has_buffers_to_spare() const {
-    return size_t{2} * setup_.pool.in_use() * setup_.placement.hosts < setup_.pool.capacity();
+    return size_t{2} * setup_.pool.in_use() * setup_.placement.edge_hosts() < setup_.pool.capacity();
   }
 
   // Drops everything that is held, and all that comes later, as host_lost.

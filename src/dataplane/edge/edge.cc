@@ -98,7 +98,7 @@ struct Edge::Parts {
 
   void open_endpoints(uint32_t share_count) {
     require_open_files(setup.network.scenario(), setup.placement, setup.host);
-    setup.pool.prepare_for(usual_in_flight(setup.network.scenario(), setup.placement.hosts));
+    setup.pool.prepare_for(usual_in_flight(setup.network.scenario(), setup.placement.edge_hosts()));
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),

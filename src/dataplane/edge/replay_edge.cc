@@ -36,7 +36,8 @@ ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup, StationShare share)
 // The engine passes a router's message on to that router's host.
 bool ReplayEdge::enters_here(const Entry& entry) const {
   const Network& network = setup_.network;
-  if (network.is_router(entry.from)) return setup_.host == HostId{0} && share_.remainder == 0;
+  if (network.is_router(entry.from))
+    return setup_.host == setup_.placement.front.value_or(HostId{0}) && share_.remainder == 0;
   return setup_.placement.host_of_endpoint[network.terminal_of(entry.from)] == setup_.host &&
          stations_.station_of(entry.from) % share_.divisor == share_.remainder;
 }

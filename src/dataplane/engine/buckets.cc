@@ -226,7 +226,7 @@ bool Buckets::is_usual(NodeId satellite) const {
 // Whether this host can live on while a loss cuts that queue. A long one can outlast its satellite's stay.
 bool Buckets::may_outlive_far_host(const Link& link, const Limiter& limiter) const {
   if (!may_outlive_a_host_) return false;
-  return (network_.is_satellite(link.to) && epoch_->slot->host_of[index_of(link.to)] != host_) ||
+  return runs_all_ || (network_.is_satellite(link.to) && epoch_->slot->host_of[index_of(link.to)] != host_) ||
          limiter.queue + limiter_of(link.from).queue > kSettleAhead;
 }
 

@@ -12,6 +12,7 @@
 #include "dataplane/engine/wait_meter.hh"
 #include "dataplane/engine/worker.hh"
 #include "dataplane/engine/worker_slabs.hh"
+#include "dataplane/front/feed_port.hh"
 #include "dataplane/peers/border.hh"
 #include "dataplane/scheduler/scheduler.hh"
 
@@ -30,7 +31,6 @@ unsigned spare_cores(const EngineSetup& setup) {
 // With a lead, the workers follow the front and not the clock.
 EngineSetup setup_of_workers(EngineSetup setup) {
   if (!setup.network.scenario().background.has_lead()) return setup;
-  ensure(setup.placement.hosts == 1, "a run with a lead has one host");
   setup.threads = setup.threads.of_background();
   setup.clock = nullptr;
   return setup;
@@ -49,7 +49,9 @@ struct Engine::Parts {
     RunTime low_watermark(RunTime now) override {
       if (!parts.setup.is_offline() && parts.setup.fence.is_open(now) && parts.carries_frames)
         parts.border->wait_no_longer(now);
-      return std::min(parts.watermarks.low_watermark(), parts.lead ? parts.lead->feed.horizon() : kNever);
+      if (!parts.lead) return parts.watermarks.low_watermark();
+      if (parts.setup.fence.is_closed()) return RunTime{};
+      return std::min(parts.watermarks.low_watermark(), parts.lead->feed.horizon());
     }
     bool work_ahead() override { return drawer.draw() || (parts.lead && parts.lead->plan.work_ahead()); }
     void keep_up(RunTime time) override { drawer.move_to(time); }
@@ -102,14 +104,24 @@ struct Engine::Parts {
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       scheduler.emplace_back(*this, number);
-    if (lead) front = std::make_unique<Front>(given, shared);
-    front ? meter_waits(*front) : meter_waits(*this);
+    if (lead && setup.has_front()) front = std::make_unique<Front>(given, shared);
+    if (lead && border) feed_port.emplace(given, *lead, *border);
+    if (front) meter_waits(fronts_meter, *front, &lead->feed);
+    if (!front || border) meter_waits(workers_meter, *this, nullptr);
   }
 
-  // Only the stage that has the clock.
-  void meter_waits(const auto& stage) {
-    wait_meter.emplace(stage.setup, stage.watermarks, timeline, lead ? &lead->feed : nullptr);
-    for (const auto& thread : stage.scheduler) wait_meter->watch(thread.scheduler);
+  void meter_waits(std::optional<WaitMeter>& meter, const auto& stage, const Feed* feed) {
+    meter.emplace(stage.setup, stage.watermarks, timeline, feed);
+    for (const auto& thread : stage.scheduler) meter->watch(thread.scheduler);
+  }
+  // Of the stage that has the real packets.
+  WaitMeter& wait_meter() { return front ? *fronts_meter : *workers_meter; }
+
+  void launch_workers(std::vector<Task*> more) {
+    workers_tasks = std::move(more);
+    if (workers_meter) workers_tasks.push_back(&*workers_meter);
+    launch(setup.threads,
+           [this](unsigned number) { scheduler[number].scheduler.run(workers_tasks, finishing); });
   }
 
   // Applies `use` to the stage that has the real packets.
@@ -194,13 +206,15 @@ struct Engine::Parts {
   std::unique_ptr<UserStore> users;
   std::unique_ptr<Lead> lead;
   std::unique_ptr<Front> front;
-  std::optional<WaitMeter> wait_meter;
+  std::optional<FeedPort> feed_port;
+  std::optional<WaitMeter> workers_meter, fronts_meter;
   std::deque<EdgeIngress> edge_ports;
   std::vector<std::unique_ptr<Worker>> workers;
   std::vector<Task*> worker_tasks;
   TasksDone tasks_done;
   std::deque<Thread> scheduler;
-  std::vector<Task*> tasks;
+  std::vector<Task*> workers_tasks, fronts_tasks;
+  size_t seconds_taken = 0;
   std::vector<NodeTotals> nodes_taken = std::vector<NodeTotals>(setup.network.routers());
   bool carries_frames = false;  // One of the tasks does.
   std::atomic<bool> finishing{false};
@@ -233,29 +247,38 @@ EnginePort& Engine::open_edge_port() {
   });
 }
 
-PeerPort& Engine::peer_port() { return parts_->border.value(); }
+PeerPort& Engine::peer_port() {
+  if (parts_->feed_port) return *parts_->feed_port;
+  return parts_->border.value();
+}
 
-void Engine::run_ahead() {
-  if (!parts_->lead || !parts_->threads.empty()) return;
-  parts_->launch(parts_->setup.threads,
-                 [this](unsigned number) { parts_->scheduler[number].scheduler.run({}, parts_->finishing); });
+void Engine::run_ahead(std::vector<Task*> network) {
+  if (parts_->lead && parts_->threads.empty()) parts_->launch_workers(std::move(network));
+}
+
+// Between hosts, the last few pages wait for the next step.
+bool Engine::is_ahead() const {
   const Feed& feed = parts_->lead->feed;
-  while (!parts_->front->setup.is_offline() && feed.written_until() + Feed::kPageSpan <= feed.horizon() &&
-         std::ranges::none_of(parts_->worker_tasks, &Task::is_broken))
-    std::this_thread::sleep_for(Feed::kPageSpan);
+  const Nanos margin = Feed::kPageSpan + (parts_->feed_port ? 2 * parts_->feed_port->step() : Nanos{0});
+  return feed.written_until() + margin > feed.horizon() ||
+         std::ranges::any_of(parts_->worker_tasks, &Task::is_broken);
 }
 
 void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
-  parts_->exchange.sync = sync;
-  parts_->with_real([edge](auto& stage) { stage.real_exits.connect(edge); });
-  parts_->tasks = std::move(tasks);
-  parts_->carries_frames = parts_->border && !parts_->tasks.empty();
-  parts_->tasks.push_back(&*parts_->wait_meter);
+  Parts& parts = *parts_;
+  if (!parts.lead) {
+    parts.exchange.sync = sync;
+    parts.real_exits.connect(edge);
+    parts.carries_frames = parts.border && !tasks.empty();
+    return parts.launch_workers(std::move(tasks));
+  }
   run_ahead();
-  parts_->with_real([this](auto& stage) {
-    parts_->launch(stage.setup.threads, [this, &stage](unsigned number) {
-      stage.scheduler[number].scheduler.run(parts_->tasks, parts_->finishing);
-    });
+  if (!parts.front) return;
+  parts.front->real_exits.connect(edge);
+  parts.fronts_tasks = std::move(tasks);
+  parts.fronts_tasks.push_back(&*parts.fronts_meter);
+  parts.launch(parts.front->setup.threads, [&parts](unsigned number) {
+    parts.front->scheduler[number].scheduler.run(parts.fronts_tasks, parts.finishing);
   });
 }
 
@@ -264,19 +287,31 @@ void Engine::stop_traffic(RunTime time) {
   const Nanos lead = parts_->setup.network.scenario().background.lead;
   parts_->births.stop_at(std::min(time, kNever - lead) + lead);
 }
-void Engine::lose(HostId peer) { parts_->border.value().lose(peer); }
-void Engine::take_down(HostId host, RunTime time) { parts_->exchange.take_down(host, time); }
+
+void Engine::lose(HostId peer) {
+  if (parts_->feed_port) parts_->feed_port->lose(peer);
+  parts_->border.value().lose(peer);
+}
+
+void Engine::take_down(HostId host, RunTime time, RunTime back) {
+  parts_->exchange.take_down(host, time);
+  if (Lead* const lead = parts_->lead.get())
+    lead->holes.mend(host, back == kNever ? time : back, lead->feed.read_until());
+}
 
 void Engine::finish() {
   parts_->finishing = true;
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
   if (parts_->front) parts_->front->worker.finish();
-  parts_->wait_meter->finish();
+  parts_->wait_meter().finish();
   if (kIsChecked) parts_->audit_packets();
 }
 
+RunTime Engine::workers_progress() const { return parts_->ledger.reported(); }
+
 RunTime Engine::progress() const {
+  if (parts_->lead && !parts_->front) return parts_->lead->feed.read_until();
   return parts_->with_real([](auto& stage) { return stage.ledger.reported(); });
 }
 
@@ -306,6 +341,10 @@ std::vector<Checkpoint> Engine::take_checkpoints() {
     const std::vector<Checkpoint> ahead = parts_->ledger.take_checkpoints(checkpoints.size());
     for (size_t at = 0; at < checkpoints.size(); ++at)
       checkpoints[at].totals = Front::add(ahead.at(at).totals, checkpoints[at].totals);
+  } else if (parts_->lead) {
+    const auto passed = static_cast<size_t>(progress().time_since_epoch() / std::chrono::seconds{1});
+    checkpoints = parts_->ledger.take_checkpoints(passed - parts_->seconds_taken);
+    parts_->seconds_taken += checkpoints.size();
   } else {
     checkpoints = parts_->ledger.take_checkpoints();
   }
@@ -319,10 +358,14 @@ std::vector<UserSecond> Engine::take_user_seconds() {
 
 std::vector<LinkLoads> Engine::take_loads() { return parts_->buckets.loads.take(); }
 
-std::vector<Waits> Engine::take_waits() { return parts_->wait_meter->take(); }
+std::vector<Waits> Engine::take_waits() {
+  if (parts_->front && parts_->workers_meter) parts_->workers_meter->take();
+  return parts_->wait_meter().take();
+}
 
 Effort Engine::take_effort() {
-  Effort effort = parts_->wait_meter->take_effort(totals());
+  Effort effort =
+      (parts_->workers_meter ? parts_->workers_meter : parts_->fronts_meter)->take_effort(totals());
   if (parts_->border) effort.from = parts_->border->take_inflows();
   return effort;
 }

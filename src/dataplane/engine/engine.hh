@@ -30,12 +30,14 @@ class Engine {
 
   // For a share of the endpoints. Call before start(). No window runs until its watermark has passed.
   EnginePort& open_edge_port();
-  // Requires more than one host. Use it after start().
+  // Requires more than one host. Use it once the workers have started.
   PeerPort& peer_port();
 
-  // With a lead, starts the background, and returns once it is that far ahead. Call it before start(), once
+  // With a lead, starts the background, whose threads also run these tasks. Call it before start(), once
   // every cursor is made.
-  void run_ahead();
+  void run_ahead(std::vector<Task*> network = {});
+  // Whether it has got about a lead ahead, or has failed.
+  bool is_ahead() const;
   // Workers wait for run time 0. `edge` may be null if there is no real packet. The threads also run
   // `tasks`, until finish().
   void start(EdgePort* edge, Sync sync = Sync::kExact, std::vector<Task*> tasks = {});
@@ -45,12 +47,15 @@ class Engine {
   // From now on this peer is not waited for, and packets for its nodes are host_lost.
   void lose(HostId peer);
   // The agreed log has this host down from `time`, which the timeline is holding back. Its cells move then.
-  void take_down(HostId host, RunTime time);
+  // Others run its satellites from `back`.
+  void take_down(HostId host, RunTime time, RunTime back = kNever);
   // Stops the workers wherever they are. Call before destroying the edge.
   void finish();
 
   // The run time through which every worker has released everything. With a lead, that is the front's.
   RunTime progress() const;
+  // The same, but with a lead it is the background's.
+  RunTime workers_progress() const;
   // Whether every host that is not lost is known to have run the window that has `time`.
   bool have_all_passed(RunTime time) const;
   // Whether synthetic traffic has stopped and no synthetic packet is on this host. The network has drained

@@ -42,7 +42,7 @@ struct Front {
   Exchange exchange{1, setup.placement.hosts, pools.real};
   RealExits real_exits{setup, pools.real, exchange};
   Ledger ledger{1, setup.recorder};
-  Watermarks watermarks{1, setup.placement.hosts};
+  Watermarks watermarks{1, 1};
   Lull lull;
   Worker worker;
   Task* const slab = &worker;

@@ -68,6 +68,7 @@ bool FrontDesk::is_rough(Ends bucket, TickTime came, Ticks wait) const {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
+  packet.is_rough |= my_.lead.holes.has(reached);
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   packet.is_rough |= is_rough({router, router}, reached, wait);
@@ -84,6 +85,7 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
+  packet.is_rough |= my_.lead.holes.has(my_.arrivals.now());
   if (from == to) {
     packet.is_rough |= hot_->satellites[index_of(from)] == 0;
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {

@@ -176,7 +176,7 @@ void Worker::adopt_epoch(RunTime start) {
   epoch_end_ = epoch_->end;
   cursor_.stand_at(*epoch_);
   if (start == epoch_->slot->start && start >= births_.stop_time() && !desk_) uplink_mover_.finish();
-  if (start == epoch_->slot->start && setup_.placement.hosts > 1) {
+  if (start == epoch_->slot->start && setup_.placement.hosts > 1 && !desk_) {
     const std::vector<HostId>& host_of = epoch_->slot->host_of;
     if (std::exchange(host_has_satellites_, std::ranges::find(host_of, setup_.host) != host_of.end())) {
       idle_downlinks_ = 0;

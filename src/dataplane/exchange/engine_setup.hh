@@ -13,6 +13,8 @@ namespace skein {
 struct EngineSetup {
   bool is_offline() const { return clock == nullptr; }
   bool may_outlive_a_host() const { return placement.hosts > 1 && !network.scenario().stop_on_host_loss; }
+  // With a lead, whether this host has the front.
+  bool has_front() const { return placement.hosts == 1 || placement.front == host; }
 
   // The host of its destination.
   HostId home_of(const RealPacket& packet) const {

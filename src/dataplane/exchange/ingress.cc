@@ -60,6 +60,7 @@ EdgeIngress::EdgeIngress(const EngineSetup& setup, Timeline& timeline, Exchange&
                          Watermarks& watermarks, RealExits& real_exits)
     : network_(setup.network),
       host_(setup.host),
+      is_front_(setup.is_front),
       cells_(exchange.cells),
       real_exits_(real_exits),
       watermarks_(watermarks),
@@ -89,6 +90,7 @@ void EdgeIngress::advance(const EdgeMarks& marks) noexcept {
 }
 
 void EdgeIngress::read_progress(std::span<RunTime> hosts) const noexcept {
+  if (is_front_) return (void)std::ranges::fill(hosts, watermarks_.progress.least());
   for (size_t host = 0; host < hosts.size(); ++host) hosts[host] = watermarks_.peer_progress[host].get();
   hosts[index_of(host_)] = watermarks_.progress.least();
 }

@@ -60,6 +60,7 @@ class EdgeIngress final : public EnginePort {
  private:
   const Network& network_;
   HostId host_;
+  bool is_front_;
   const CellPlan& cells_;
   RealExits& real_exits_;
   Watermarks& watermarks_;

@@ -43,8 +43,15 @@ bool HotPlan::work_ahead() {
 
 bool HotPlan::try_to_learn(const Sightings& sightings) {
   const std::unique_lock lock{learning_, std::try_to_lock};
-  if (lock) sightings_.insert(sightings_.end(), sightings.begin(), sightings.end());
-  return lock.owns_lock();
+  if (!lock) return false;
+  for (Sightings* list : {&sightings_, &all_sightings_})
+    list->insert(list->end(), sightings.begin(), sightings.end());
+  return true;
+}
+
+HotPlan::Sightings HotPlan::sightings_from(size_t first) {
+  const std::lock_guard lock{learning_};
+  return {all_sightings_.begin() + static_cast<ptrdiff_t>(first), all_sightings_.end()};
 }
 
 void HotPlan::choose(const Epoch& epoch) {

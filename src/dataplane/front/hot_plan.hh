@@ -33,6 +33,8 @@ class HotPlan {
   // For the front, which never waits for a worker. If false, it must try again before it tells the feed that
   // it has passed their times.
   bool try_to_learn(const Sightings& sightings);
+  // Any thread. Those that it has been told of, in that order, without the first so many.
+  Sightings sightings_from(size_t first);
 
  private:
   // Pairs count in the epoch that starts then if they were seen before this.
@@ -51,6 +53,7 @@ class HotPlan {
 
   std::mutex learning_;
   Sightings sightings_;  // That do not count yet.
+  Sightings all_sightings_;
 };
 
 }  // namespace skein

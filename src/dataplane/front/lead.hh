@@ -2,6 +2,7 @@
 
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/front/feed.hh"
+#include "dataplane/front/holes.hh"
 #include "dataplane/front/hot_plan.hh"
 
 namespace skein {
@@ -9,11 +10,20 @@ namespace skein {
 // All that the background and the front share, besides the timeline: see README.md.
 struct Lead {
   Lead(const EngineSetup& background, Timeline& timeline)
-      : feed(background.threads.slabs(), background.network.scenario().background.lead),
-        plan(background.network, background.demand, timeline, feed) {}
+      : setup(background),
+        feed(setup.threads.slabs() + (setup.has_front() ? setup.placement.hosts - 1 : 0),
+             setup.network.scenario().background.lead),
+        plan(setup.network, setup.demand, timeline, feed) {}
 
+  // On the front's host, each other host writes the feed as one more worker.
+  unsigned writer_for(HostId peer) const {
+    return setup.threads.slabs() + index_of(peer) - (peer > setup.host ? 1 : 0);
+  }
+
+  const EngineSetup& setup;
   Feed feed;
   HotPlan plan;
+  Holes holes;
 };
 
 }  // namespace skein

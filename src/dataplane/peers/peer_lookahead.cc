@@ -65,8 +65,10 @@ bool PeerLookahead::measure_next_epoch() {
     if (slot.host_of[index_of(from)] == host_) least = std::min(least, delay);
   });
 
-  epochs_.push_back({epoch->start, epoch->end, slot.start, std::move(to_host), to_gateways,
-                     trail_in(network_, *epoch), epoch->start == slot.start ? slot.moves.gainers : 0});
+  // A page of the feed is closed for satellites and gateways at once.
+  const Nanos trail = network_.scenario().background.has_lead() ? Nanos{0} : trail_in(network_, *epoch);
+  epochs_.push_back({epoch->start, epoch->end, slot.start, std::move(to_host), to_gateways, trail,
+                     epoch->start == slot.start ? slot.moves.gainers : 0});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);
   return true;

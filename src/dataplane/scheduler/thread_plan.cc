@@ -134,19 +134,22 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // Builders that start together can take every core that the hosts share, for milliseconds.
   if (!pinned && !request.offline && request.hosts_on_machine > 1)
     plan.stagger = network.scenario().time.epoch / placement.hosts;
-  const bool has_edge = !request.offline && network.endpoints() > 0;
-  const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
+  const bool has_lead = network.scenario().background.has_lead();
+  const bool has_edge = !request.offline && network.endpoints() > 0 && !request.follows_front;
+  const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1 && !has_lead);
+  const unsigned edge_hosts = has_lead ? 1 : placement.hosts;
   const unsigned reserved = reserved_cores(request, cores, plan.builders, has_edge);
 
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
   const unsigned most_threads = std::max(cores > reserved ? cores - reserved : 0, at_least);
   // A front's one worker cannot be helped, so it is spared the edge sooner.
-  const bool has_lead = network.scenario().background.has_lead();
-  const bool keeps_task_core = has_edge && !request.has_network && !network.scenario().apps.empty() &&
+  const bool keeps_task_core = has_edge && (has_lead || !request.has_network) &&
+                               !network.scenario().apps.empty() &&
                                most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
-  const unsigned front_threads = has_lead ? 1 : 0;
-  plan.most_workers = std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, kMaxWorkers);
+  const unsigned front_threads = has_lead && !request.follows_front ? 1 : 0;
+  plan.most_workers =
+      std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, request.most_workers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
     return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
@@ -158,7 +161,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const double wanted =
       std::min(workers_at(kPacketsPerWorker / (request.has_network ? 4 : 1)),
                is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
-  const unsigned edge_threads = has_edge ? most_edge_threads(network.scenario(), placement.hosts) : 1;
+  const unsigned edge_threads = has_edge ? most_edge_threads(network.scenario(), edge_hosts) : 1;
   const unsigned steered_threads = (edge_threads + kGainOfSteering - 1) / kGainOfSteering;
   // Applications that could overload a whole machine at the edge leave no room for a second run.
   const bool may_fill = is_free && cores >= kCoresWorthDividing && 2 * edge_threads >= 3 * cores;
@@ -175,12 +178,14 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // exact.
   const unsigned spare = most_threads - std::min(plan.workers, most_threads);
   // Cores that it was given would otherwise be idle. Of a whole machine, applications need half.
-  const unsigned room = pinned ? spare : is_free ? cores / 2 - std::min(plan.workers, cores / 2) : 0;
+  const unsigned room = pinned                ? spare
+                        : is_free || has_lead ? cores / 2 - std::min(plan.workers, cores / 2)
+                                              : 0;
   // Those that are not needed stand by: see TaskCrew.
   const bool is_heavy = edge_threads > kMostUnsteered;
   const unsigned set_aside =
       std::min(is_heavy ? std::max(steered_threads, kMostUnsteered) : edge_threads - 1, room);
-  plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / placement.hosts, cores) : 1;
+  plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / edge_hosts, cores) : 1;
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
@@ -192,7 +197,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
-    plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
+    plan.nap = has_room && (!request.has_network || front_threads > 0) ? Nanos{0} : kWindow;
 
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;

@@ -54,6 +54,8 @@ struct ThreadRequest {
   double share = 0;                       // This host's, of the work. 0 for an even one.
   std::optional<double> network_cores{};  // What the network took of this host's in a rehearsal.
   uint64_t replayed_packets = 0;          // The real ones that an offline run is given, on all hosts.
+  bool follows_front = false;             // With a lead, another host has the front and the endpoints.
+  unsigned most_workers = kMaxWorkers;    // Unless `workers` is given.
 };
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,

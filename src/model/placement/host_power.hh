@@ -13,6 +13,7 @@ struct HostPower {
   bool has_network = false;  // It finds that some host is on another machine.
   bool is_slow = false;      // It holds the others up, so it gets no endpoint that could be elsewhere.
   bool rests = false;        // Nor any satellite.
+  bool has_front = false;    // With a lead, a rehearsal has chosen it for that.
 };
 
 // Keeps `workers` threads busy for a moment with work like a hop's, and returns the mean one's steps a

@@ -9,6 +9,7 @@
 #include "base/errors.hh"
 #include "model/placement/cut_choice.hh"
 #include "model/placement/endpoint_placement.hh"
+#include "model/placement/front_placement.hh"
 #include "model/scenario/limits.hh"
 
 namespace skein {
@@ -52,7 +53,9 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
     working_powers.push_back(power);
   }
   if (working.empty()) throw InputError("no host of the run may have satellites");
+  placement.front = place_front(network.scenario(), host_names, powers);
   placement.host_of_endpoint = place_endpoints(network.scenario(), host_names, slow);
+  if (placement.front) std::ranges::fill(placement.host_of_endpoint, *placement.front);
   const std::vector<double> working_speeds = host_speeds(working_powers);
   const double total = std::accumulate(working_speeds.begin(), working_speeds.end(), 0.0);
   std::vector<double> speeds(placement.hosts);
@@ -84,7 +87,7 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   // A link on board is too short to hide the way between two hosts.
   for (uint32_t at = 0; at < network.endpoints(); ++at) {
     const Endpoint& endpoint = network.scenario().endpoints[at];
-    if (endpoint.satellite && endpoint.host.empty())
+    if (endpoint.satellite && endpoint.host.empty() && !placement.front)
       placement.host_of_endpoint[at] = placement.host_of_satellite[*endpoint.satellite];
   }
   placement.cutter = std::move(cut.for_moves);

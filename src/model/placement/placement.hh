@@ -20,9 +20,13 @@ inline bool is_light(const Demand& demand) { return demand.packets_per_s() <= kP
 // Which host runs what. Every host works out the same. Synthetic terminals and gateway
 // antennas live with their satellite.
 struct Placement {
+  // That share the endpoints.
+  unsigned edge_hosts() const { return front ? 1 : hosts; }
+
   unsigned hosts = 1;
   std::vector<HostId> host_of_satellite;  // At the start. During the run, read Slot::host_of.
   std::vector<HostId> host_of_endpoint;
+  std::optional<HostId> front;  // With a lead. It has every endpoint.
   // Of the work, that each host should be ready for: what it was given, and at least what its speed is worth.
   std::vector<double> shares;
   std::optional<PlaneCutter> cutter;              // With more than one host, unless the scenario has cuts.

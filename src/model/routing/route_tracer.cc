@@ -17,7 +17,8 @@ std::vector<uint8_t> RouteTracer::aim(const Slot& slot) {
   wanted_.assign(slot.routes.stride, {});
   find_endpoints();
   const size_t routes = share_.flows.size() + endpoints_routers_.size() * endpoints_routers_.size();
-  if (routes * share_.entries_for_route > network_.routers() * slot.routes.stride) return {};
+  if (share_.is_whole || routes * share_.entries_for_route > network_.routers() * slot.routes.stride)
+    return {};
 
   for (const auto& [from, to] : share_.flows) {
     if (const NodeId first = router_of(network_, slot, from); first != kNoNode)

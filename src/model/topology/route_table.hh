@@ -23,6 +23,7 @@ struct RouteShare {
   HostId host{};
   std::vector<std::pair<NodeId, NodeId>> flows;  // The ends of those that it follows through other hosts.
   size_t entries_for_route = 1000;  // To trace one route takes about as long as to solve so many entries.
+  bool is_whole = false;  // With a lead, it follows pairs from any router to choose the hot buckets.
 };
 
 // Some whole routes, for a table that lacks other hosts' rows: see RouteTracer.

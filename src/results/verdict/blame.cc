@@ -84,7 +84,7 @@ class Inquiry {
     const HostFacts& slowest =
         host_with_most([](const HostFacts& host) { return host.late_waits.for_itself(); });
     if (const Nanos left = slowest.late_waits.lead_left; left < Nanos{0}) {
-      return {Cause::kLoad, name(slowest),
+      return {Cause::kLoad, is_alone() ? name(slowest) : "",
               fmt::format(
                   "The background used up its lead, and fell {:.0f} ms behind. If lead_left_ns in waits.csv "
                   "falls steadily, add cores; otherwise lengthen background.lead.",

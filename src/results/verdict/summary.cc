@@ -319,6 +319,8 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
   summary.repeatable = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
   summary.background = header.background;
+  if (header.background.has_lead() && header.hosts.size() > 1 && !header.host_of_endpoint.empty())
+    summary.front_host = host_name(header, header.host_of_endpoint.front());
   summary.exact = summary.repeatable && header.background.is_exact();
   judge(summary, header, hosts, evidence);
   if (header.format > 2 && !summary.blame &&

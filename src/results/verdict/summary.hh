@@ -81,6 +81,7 @@ struct Summary {
   bool repeatable = false;  // Nor has a fault changed a fate.
   bool exact = false;       // Nor is any setting of `background` on.
   Background background;
+  std::string front_host;  // With a lead on several hosts, the one that has the endpoints.
   Proof proof = Proof::kNotNeeded;
   std::string replay_of;
   bool running = false;

@@ -154,6 +154,7 @@ void add_counts(Json& json, const Summary& summary) {
                                {"error_p99_ns", summary.running ? Json() : Json(summary.error_p99.count())}});
   json["real"].update(summary.running ? Json{{"late_drops", totals.real_late_drops}}
                                       : notes_json(summary.packet_notes));
+  if (!summary.front_host.empty()) json["front_host"] = summary.front_host;
   if (summary.background.has_lead() && !summary.running) json["real"]["rough"] = summary.packet_notes.rough;
   json["releases"] = {{"total", totals.releases.total},
                       {"early", totals.releases.early},

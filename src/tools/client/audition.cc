@@ -55,11 +55,10 @@ Lineup audition(const HostDirectory& directory, const std::vector<HostSpec>& hos
     Rehearser rehearser(directory, some, bundle, options, 2 * kSpells * spell);
     return watch_rehearsal(rehearser, some, spell);
   };
-  std::optional<Scenario> scenario;
+  const Scenario scenario = load_bundle(bundle);
+  if (scenario.background.has_lead()) return choose_lineup_for_lead(rehearse(hosts), scenario);
   const auto must_stay = [&](const HostSpec& host) {
-    if (options.keeps_hosts) return true;
-    if (!scenario) scenario = load_bundle(bundle);
-    return std::ranges::count(scenario->endpoints, host.name, &Endpoint::host) > 0;
+    return options.keeps_hosts || std::ranges::count(scenario.endpoints, host.name, &Endpoint::host) > 0;
   };
   return choose_lineup(hosts, rehearse, must_stay, options.no_moves);
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "model/placement/front_placement.hh"
+
 namespace skein {
 namespace {
 
@@ -44,7 +46,34 @@ std::optional<double> network_cores_of(const Showing& showing, size_t host) {
   return to_seconds(report.others_cpu + report.stolen) / to_seconds(report.effort.span);
 }
 
+// Shares of the time. A thread loses its part of what the hypervisor takes.
+double noise_of(const Showing& showing, size_t host) {
+  const Pace::Host& pace = showing.pace.hosts[host];
+  return pace.stalled +
+         pace.stolen_cores / static_cast<double>(std::max<size_t>(showing.reports[host].cores.size(), 1));
+}
+
 }  // namespace
+
+Lineup choose_lineup_for_lead(Showing showing, const Scenario& scenario) {
+  constexpr size_t kHostsToSpareOne = 4;
+  Lineup lineup{.hosts = showing.hosts};
+  std::vector<std::string> names;
+  size_t quietest = 0;
+  for (size_t host = 0; host < showing.hosts.size(); ++host) {
+    names.push_back(showing.hosts[host].name);
+    lineup.forms.push_back({.speed = host < showing.speeds.size() ? showing.speeds[host] : 0,
+                            .network_cores = network_cores_of(showing, host)});
+    if (noise_of(showing, host) < noise_of(showing, quietest)) quietest = host;
+  }
+  HostForm& front =
+      lineup.forms[index_of(host_asked_for_front(scenario, names).value_or(static_cast<HostId>(quietest)))];
+  front.has_front = true;
+  front.rests = !scenario.endpoints.empty() &&
+                names.size() >= (showing.reports.front().is_light ? 2 : kHostsToSpareOne);
+  lineup.showings.push_back(std::move(showing));
+  return lineup;
+}
 
 Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                      const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,

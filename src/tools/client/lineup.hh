@@ -4,6 +4,7 @@
 
 #include "cluster/protocol/protocol.hh"
 #include "model/placement/relief.hh"
+#include "model/scenario/scenario.hh"
 
 // Which hosts a run gets, and in which order they run, by rehearsals.
 namespace skein {
@@ -31,5 +32,9 @@ struct Lineup {
 Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                      const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,
                      const std::function<bool(const HostSpec&)>& must_stay, bool all_work = false);
+
+// With a lead no stall holds the others up, so every host stays. The quietest gets the front, unless the
+// scenario's endpoints ask for another. That host rests if it can be spared.
+Lineup choose_lineup_for_lead(Showing showing, const Scenario& scenario);
 
 }  // namespace skein

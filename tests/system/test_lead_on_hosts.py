@@ -1,0 +1,107 @@
+"""A lead on several hosts: one has the front and the endpoints, and the others feed it."""
+
+import random
+import signal
+import time
+
+import pytest
+from support.congestion import congested_scenario
+from support.offline import MS, send, stream, world
+from support.program import BAD_INPUT, FINISHED
+from support.scenario import background_load, scenario
+from test_lead_equals_exact import poisson, random_world, real_rows
+from test_lead_in_real_time import PINGS, answers
+
+
+def random_case(seed, **background):
+    draw = random.Random(seed)
+    settings = random_world(draw)
+    pairs = ("we", "ew", "sv", "vs", "ev")
+    packets = [one for pair in pairs for one in poisson(draw, pair, 3e6, 900 * MS, 1000)]
+    ahead = {**settings, "background": {"lead": draw.choice(["10 ms", "150 ms", "2 s"]), **background}}
+    return settings, ahead, packets, {"hosts": draw.choice([2, 3, 4]), "workers": draw.choice([1, 2])}
+
+
+@pytest.mark.parametrize("seed", [*range(5), 13, 166])
+def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed):
+    settings, ahead, packets, layout = random_case(seed, hot="0 %")
+    exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout)
+    assert real_rows(spread) == real_rows(exact)
+    assert spread.table("hops") == exact.table("hops")
+
+
+@pytest.mark.parametrize("seed", range(200, 205))
+def test_with_cold_buckets_and_learnt_pairs_it_equals_one_host(skein, seed):
+    _, ahead, packets, layout = random_case(seed)
+    table = skein.folder / "packets.csv"
+    rows = "".join("{},{},{},{}\n".format(*one) for one in sorted(packets))
+    table.write_text("sent_ns,from,to,bytes\n" + rows)
+    one, spread = (
+        skein.run(ahead, "--offline", "--packets", table, *options)
+        for options in ((), ("--hosts", layout["hosts"], "--workers", layout["workers"]))
+    )
+    assert spread.packets == one.packets
+    for key in ("synthetic", "real", "verdict"):
+        assert spread.summary[key] == one.summary[key]
+    assert spread.table("nodes") == one.table("nodes")
+
+
+def with_hosts(a, v):
+    endpoints = [{"name": "a", "lat": 47, "lon": 7, "host": a}, {"name": "v", "gateway": "g", **v}]
+    return world(endpoints=endpoints, background={"lead": "100 ms"})
+
+
+def test_every_endpoint_goes_where_one_asks_to_be(skein):
+    packets = stream("a", "v", MS, 500 * MS)
+    result = send(skein, with_hosts("h1", {}), packets, hosts=3)
+    assert result.summary["front_host"] == "h1"
+    assert result.summary["real"]["delivered"] == len(packets)
+
+
+def test_endpoints_that_ask_for_different_hosts_are_refused(skein):
+    file = skein.write(with_hosts("h1", {"host": "h0"}))
+    refusal = skein("run", file, "--offline", "--hosts", 2, expect=BAD_INPUT)
+    assert "one host has every endpoint" in refusal.stderr
+
+
+def test_a_real_time_run_equals_its_replay_and_the_exact_model(skein):
+    settings = congested_scenario(random.Random("hosts"), seconds=3)
+    result = skein.run({**settings, "background": {"lead": "500 ms", "hot": "0 %"}}, "--hosts", 3)
+    assert result.summary["real"]["queue_full"] > 0
+    assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+    skein("replay", result.folder, "--exact", "--out", "exact", expect=FINISHED)
+    assert answers(skein.folder / "exact") == answers(result.folder)
+
+
+def start_pings(hosts, lead, **settings):
+    hosts.start()
+    settings = scenario(
+        duration="1 h", apps=PINGS, background={"lead": lead}, **background_load(), **settings
+    )
+    run = hosts.skein.start_run(settings, *hosts.options, "--hosts", len(hosts.names))
+    return run, hosts.skein.wait_for_run_time(run, 0.3, *hosts.options)["front_host"]
+
+
+def stop_after(hosts, run, seconds):
+    now = hosts.skein("status", "--json", *hosts.options, expect=None).json()["time_ns"] / 1e9
+    hosts.skein.wait_for_run_time(run, now + seconds, *hosts.options)
+    hosts.skein("stop", *hosts.options)
+
+
+@pytest.mark.faults
+def test_real_packets_go_on_while_every_other_host_stands_still(machines):
+    hosts = machines(3)
+    run, front = start_pings(hosts, "10 s", host_timeout="20 s")
+    others = [name for name in hosts.names if name != front]
+    hosts.signal(others, signal.SIGSTOP)
+    paused = time.time_ns()
+    time.sleep(1.5)
+    resumed = time.time_ns()
+    hosts.signal(others, signal.SIGCONT)
+    hosts.skein("stop", *hosts.options)
+    result = run.result()
+    paused, resumed = result.run_time(paused), result.run_time(resumed)
+    assert any(paused + 100 * MS < row["sent_ns"] < row["released_ns"] < resumed for row in result.packets)
+    assert 0 < result.hosts[front]["waits"]["least_lead_left_ns"] < 8600 * MS
+    assert not any(name in reason for name in others for reason in result.summary["reasons"])
+    assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
