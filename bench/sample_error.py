@@ -10,6 +10,7 @@ Which packets a full queue drops is chance, so --control shows how far the whole
 
 import argparse
 import csv
+import json
 import random
 import re
 import shutil
@@ -88,6 +89,14 @@ def describe(whole: Pairs, sampled: Pairs) -> str:
     return "; ".join(texts)
 
 
+def own_estimate(result: Path) -> str:
+    summary = json.loads((result / "summary.json").read_text())
+    wait_ns, loss = (max(each[key] for each in summary["lumps"]) for key in ("wait_ns", "loss"))
+    return (
+        f"it is {summary['verdict']}, and estimates up to {wait_ns / 1e6:.2f} ms and {100 * loss:.2f} points"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("scenario", type=Path)
@@ -110,7 +119,7 @@ def main() -> None:
             for setting in f"duration={given.seconds}s", f"seed={seed}", *given.set:
                 command += ["--set", setting]
             done = subprocess.run([*command, "--sample", sample], capture_output=True, text=True, check=False)
-            if done.returncode != 0:
+            if done.returncode not in (0, 4):
                 raise SystemExit(done.stderr)
             return figures_in(result)
 
@@ -121,7 +130,8 @@ def main() -> None:
             if given.control:
                 print(f"  the control is off by {describe(whole, run(seed, '1', 100_000))}", flush=True)
             for sample in given.sample:
-                print(f"  sample {sample} is off by {describe(whole, run(seed, sample))}", flush=True)
+                print(f"  sample {sample} is off by {describe(whole, run(seed, sample))}")
+                print(f"    {own_estimate(result)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -38,9 +38,9 @@ A model compared samples with the whole load in made-up scenarios, a few minutes
 |---|---|
 | Every terminal's link had a burst of one lump, so that a packet's own time was true there too. Behind 450 overloaded uplinks a real pair waited 11.5 ms for 1.1 | We both blamed that burst, which now only lumps of up to 1 ms get. The wait was still 10.4. Uplinks that stay full keep the phase in which they began, so their lumps of 48 ms came together. Lumps of over 1 ms on such links are refused |
 | Bursts of 5 ms into 2 Mbit/s lost 50% for 69%. My rule took flows to be steady | The rule's second term |
-| The mean synthetic delay was 156 ms for 16.5, on slow uplinks. Beside a cell it was 52 for 21, and the synthetic loss 44% for 14%, since lumps and whole packets count alike | That delay is null in both cases, and a warning says what the counts are. To weigh them, every total would need a twin |
-| Five links at 90%, with lumps of 0.1 ms, gave a wait of 1.9 ms for 0.3 | `check` had foreseen it. It and `run` now warn from 0.5 ms. It is not refused, since only a survey of the first slots can tell |
-| At a queue that stays full, a paced real flow lost 10.6% for 6.9%, and bulk users 2.3% for 0.85%. Real bursts of 20 packets lost 5.9% for 26.8% | Stated as a limit. Room comes free in lumps, so tail drop shares its loss out otherwise |
+| The mean synthetic delay was 156 ms for 16.5, on slow uplinks. Beside a cell it was 52 for 21, and the synthetic loss 44% for 14%, since lumps and whole packets count alike | That delay is null in both cases, and beside whole entries no share is given. To weigh them, every total would need a twin |
+| Five links at 90%, with lumps of 0.1 ms, gave a wait of 1.9 ms for 0.3 | `check` had foreseen it. At first it and `run` warned. Such a run is now [`late`](the-error-of-lumps.md) |
+| At a queue that stays full, a paced real flow lost 10.6% for 6.9%, and bulk users 2.3% for 0.85%. Real bursts of 20 packets lost 5.9% for 26.8% | Likewise `late`. Room comes free in lumps, so tail drop shares its loss out otherwise |
 
 ## Accuracy
 

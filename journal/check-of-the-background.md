@@ -15,8 +15,8 @@ Nothing ran in real time or with applications, since the machine was busy. Not t
 
 | found | then |
 |---|---|
-| Real bursts of 20 packets, into a link that is offered 105%, lost 5.9% for 26.8%. A queue that lumps fill has lumps' worth of room, so a burst slips in whole | Not mended. A result warns if a queue between routers dropped any real packet. A refusal would rule out Halyard, whose pairs come out right |
-| One event gave a link its rate, and another its queue. Each was judged alone, and a pair lost 3.95% for 0 | A planned event's queue is judged at the least rate that any gives that bucket. A live event is still judged alone, and so are those on terminals' links |
+| Real bursts of 20 packets, into a link that is offered 105%, lost 5.9% for 26.8%. A queue that lumps fill has lumps' worth of room, so a burst slips in whole | At first a result only warned. It is now [`late`](the-error-of-lumps.md) |
+| One event gave a link its rate, and another its queue. Each was judged alone, and a pair lost 3.95% for 0 | A planned event's queue is judged at the least rate that any gives that bucket. Live events, and those on terminals' links, were [mended later](the-error-of-lumps.md#events) |
 
 Right, or refused: overload, `record.loads` and `record.buckets`, `nodes.csv`, loss and jitter on links, sizes from 20 to 9,000 B, `along`, the balancer, `capacity`, `--scale`, splitting, three hosts, traffic from orbit, rain, managed queues, arms and reruns.
 
@@ -28,7 +28,7 @@ With every bucket hot, 31 cases gave the exact model's waits and loss. They had 
 |---|---|
 | A short queue drops at loads far under 80%, and its backlog never earns a summary. A pair lost 0% for 40.6%, with no rough packet | Short queues are hot |
 | A server's bursts to a dish, and a managed queue at 70%, were `late` with a remedy that could not help | Both are hot. With the pair listed, all 31 cases match |
-| Beside a real flow that overfills a link, the synthetic loss was 0% for 30.3% | That is the design. The result has the same warning as a sample's, and `replay --exact` prints both figures |
+| Beside a real flow that overfills a link, the synthetic loss was 0% for 30.3% | That is the design. The result has a warning, and `replay --exact` prints both figures |
 
 Of 40 random worlds with heavy overload, 33 had every pair within 0.3 ms and 1 point, and one was `late`. Five were up to 5.4 ms or 2.1 points off, where the later packets alone moved a pair by up to 7 ms or 1.5 points.
 One more, whose pair passes five full satellites, waited 102.4 ms for 97.6, with no rough packet. I took that for a bias, because a shift of 3 µs moved nothing. But shifts of 20 µs to 3 ms give 98.2 to 104.4 ms in the exact model, and 89.9 to 103.4 with a lead. One shift is too few to measure the noise.

@@ -6,6 +6,7 @@
 
 **Cause.** A queue that is full of lumps has whole lumps of free room, into which a burst slips.
 
-**Fix.** None yet. A result warns if a queue between routers dropped real packets. A verdict of `late` for all such runs would also reject Halyard, whose pairs are within about a point.
+**Fix.** The engine [estimates what lumps change](../the-error-of-lumps.md) at every bucket, and the run is `late` if that is over 0.5 ms or 1 point for any pair. The same rule covers waits at nearly full links, users that back off, and two live events that together shorten a queue.
+Events on terminals' links are now judged in every combination, and a run in which only some entries are sampled gives no synthetic share lost.
 
-**Test.** `tests/open_bugs/test_background_errors.py`.
+**Test.** `tests/system/test_sample_verdict.py`, and `Sample.JudgesEventsOnTerminalsLinksTogether`.

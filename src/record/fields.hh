@@ -27,6 +27,9 @@ inline auto fields(BucketSample& r) {
   return std::tie(r.time, r.span, r.from, r.to, r.node, r.bucket_to, r.rate_bps, r.packets, r.bytes,
                   r.queue_full, r.own_packets, r.backlog, r.is_own_link);
 }
+inline auto fields(LumpError& r) {
+  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.millionths_lost);
+}
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);
 }
@@ -67,7 +70,7 @@ inline auto fields(RunHeader& r) {
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
                   r.has_controller, r.fleets, r.apps, r.least_sample, r.allows_lead, r.background.sample,
-                  r.background.lead, r.background.slack);
+                  r.background.lead, r.background.slack, r.background.withheld);
 }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
@@ -152,6 +155,8 @@ template <>
 inline constexpr uint64_t kGreatest<TrafficClass> = index_of(TrafficClass::kUnknown);
 template <>
 inline constexpr uint64_t kGreatest<FileState::Copy> = index_of(FileState::Copy::kNoRoom);
+template <>
+inline constexpr uint64_t kGreatest<Background::Withheld> = index_of(Background::Withheld::kShares);
 template <>
 inline constexpr uint64_t kGreatest<Sync> = index_of(Sync::kLoose);
 template <>

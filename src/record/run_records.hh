@@ -8,6 +8,7 @@
 #include "base/host_stall.hh"
 #include "model/scenario/background.hh"
 #include "model/topology/link_load.hh"
+#include "record/lump_error.hh"
 #include "record/records.hh"
 #include "record/user_second.hh"
 #include "record/waits.hh"
@@ -294,6 +295,6 @@ using Record =
                  AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
                  LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
                  TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState,
-                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer, Doubt>;
+                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer, Doubt, LumpError>;
 
 }  // namespace skein

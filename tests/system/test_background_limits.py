@@ -33,14 +33,12 @@ def warnings_of_drops(result):
     return [each for each in result.summary["warnings"] if "queues between routers dropped" in each]
 
 
-@pytest.mark.parametrize(
-    "background, words", [({"sample": 0.25}, "bursts"), ({"lead": "50 ms"}, "without real packets")]
-)
-def test_a_result_warns_of_real_packets_that_a_shared_queue_dropped(skein, background, words):
+def test_a_result_warns_of_real_packets_that_a_shared_queue_dropped(skein):
+    background = {"lead": "50 ms"}
     calls = stream("e0", "e5", MS, 1000 * MS)
     full = send(skein, ring(150, background=background), calls)
     (warning,) = warnings_of_drops(full)
-    assert words in warning
+    assert "without real packets" in warning
     assert f"dropped {full.summary['real']['queue_full']} of" in warning
     assert not warnings_of_drops(send(skein, ring(150), calls))
     slow_dish = [{"name": f"e{k}", "lat": 0, "lon": 15 * k, "down_rate": "5 Mbit/s"} for k in (0, 5)]

@@ -7,7 +7,7 @@ import statistics
 
 import pytest
 from support.offline import MS, Packet, send, world
-from support.program import BAD_INPUT
+from support.program import BAD_INPUT, LATE, VALID
 
 RATE = 400e6  # Of the one satellite that everything passes.
 
@@ -52,7 +52,8 @@ def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, si
     spared = lump - own - (1 - load) * math.expm1(load / lump * (lump - own)) * lump / load
     expected = load * lump / (2 * (1 - load)) - spared
     probes_own = 8 * 40 / RATE
-    assert mean_wait_s(send(skein, settings, probes(60))) - probes_own == pytest.approx(expected, rel=0.15)
+    result = send(skein, settings, probes(60), expect=(VALID, LATE))
+    assert mean_wait_s(result) - probes_own == pytest.approx(expected, rel=0.15)
 
     (path,) = [
         p
@@ -69,12 +70,6 @@ def test_a_sampled_packet_takes_only_its_own_time_on_idle_links_or_its_delay_is_
     assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
     slower = skein.run(settings, "--offline", "--sample", 0.3, "--set", "terminal.down_rate=10 Mbit/s")
     assert slower.summary["synthetic"]["mean_delay_ns"] is None
-
-
-def test_check_and_run_warn_of_lumps_that_add_much_to_a_wait(skein):
-    file = skein.write(busy_satellite(0.96, sample=0.05))
-    assert "a sample of 0.05 adds" in skein("check", file, "--offline").stdout
-    assert "a sample of 0.05 adds" in skein("run", file, "--offline").stderr
 
 
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
@@ -109,6 +104,7 @@ def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(ske
         send(skein, settings, probes(1.6, 300), hosts, workers) for hosts, workers in [(1, 1), (3, 2)]
     )
     assert alone.summary["synthetic"] == split.summary["synthetic"]
+    assert alone.summary["lumps"] == split.summary["lumps"]
     assert [row["due_ns"] for row in alone.packets] == [row["due_ns"] for row in split.packets]
     assert [alone.summary[key] for key in ("background", "exact", "repeatable")] == [
         {"sample": 0.05},

@@ -325,19 +325,6 @@ void Preview::judge_again() {
   fit.obstacle = std::move(advice.obstacle);
 }
 
-std::optional<std::string> warning_of_lumps(const Preview& preview) {
-  constexpr double kMostWaitS = 0.5e-3;
-  const Network& network = preview.network;
-  const double bytes = usual_sampled_bytes(network.scenario()), sample = sample_in_view(preview);
-  if (sample == 1 || bytes == 0 || preview.found.pairs.empty()) return std::nullopt;
-  const auto wait_s = [&](const PairLoad& pair) { return lump_wait_s(pair, bytes, sample); };
-  const PairLoad& worst = *std::ranges::max_element(preview.found.pairs, {}, wait_s);
-  if (wait_s(worst) <= kMostWaitS) return std::nullopt;
-  return fmt::format(
-      "a sample of {:g} adds about {:.1f} ms to the mean wait from {} to {}; a larger one adds less", sample,
-      1e3 * wait_s(worst), network.name(worst.from), network.name(worst.to));
-}
-
 Json preview_json(const Preview& preview, double scale) {
   const Network& network = preview.network;
   const Scenario& scenario = network.scenario();
@@ -351,8 +338,6 @@ Json preview_json(const Preview& preview, double scale) {
         R"(cannot feel it; add an entry like {{ along = ["{}", "{}"], busy = "90 %" }}, or a cell)",
         to_seconds(found.end.time_since_epoch()), scenario.endpoints[0].name, scenario.endpoints[1].name));
   }
-  if (const std::optional<std::string> warning = warning_of_lumps(preview))
-    header.warnings.push_back(*warning);
   Json hosts = Json::array();
   for (size_t host = 0; host < preview.rooms.size(); ++host)
     hosts.push_back(host_json(preview.rooms[host], preview.needs[host]));

@@ -28,9 +28,6 @@ struct Preview {
   Fit fit;
 };
 
-// If the sample that is advised, or else the scenario's, adds much to the wait of some pair.
-std::optional<std::string> warning_of_lumps(const Preview& preview);
-
 // README.md gives the format. `scale` is the --scale that the scenario was loaded with.
 nlohmann::ordered_json preview_json(const Preview& preview, double scale);
 // The same for a person.

@@ -9,6 +9,7 @@
 #include "dataplane/engine/front_desk.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/load_meter.hh"
+#include "dataplane/engine/lump_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
 #include "dataplane/engine/tap.hh"
@@ -54,8 +55,9 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   bool is_busy_at_gateways() const { return queues_.is_busy_at_gateways(); }
   bool holds_any() const { return !unsure_.empty(); }
 
-  void finish() const {
+  void finish() {
     if (watch_) watch_->record();
+    if (lumps_) lumps_->record();
   }
   void add_to(Census& census) const {
     downlinks_.add_to(census);
@@ -130,6 +132,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Downlinks downlinks_;
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
   std::optional<LoadMeter> meter_;    // Only with record.loads or a controller.
+  std::optional<LumpMeter> lumps_;    // Only with a sample.
 };
 
 }  // namespace skein

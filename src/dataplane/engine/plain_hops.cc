@@ -111,7 +111,7 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes)), packets = hn::Set(d, RouterState::kOnePacket);
   const auto is_satellite = hn::Lt(bits<0, Course::kIndexBits>(d, course), satellites);
   const V reached = hn::Add(window_start, shift_right<Course::kOffsetAt>(d, course));
-  V not_plain = hn::And(course, hn::Set(d, Course::kNotPlain));
+  const V not_plain = hn::And(course, hn::Set(d, Course::kNotPlain));
   if constexpr (kExtras == Extras::kLumps) {
     const V own = bytes;
     const auto is_whole = hn::TestBit(course, hn::Set(d, Course::kOversize));
@@ -122,8 +122,6 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
     packets = hn::IfThenElse(is_whole, packets,
                              hn::ShiftLeft<std::countr_zero(RouterState::kOnePacket)>(
                                  shift_right<Lump::kFractionBits>(d, fractions)));
-    not_plain =
-        hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
     const V others = as_double(d, hn::Sub(bytes, own)), on_link = whole_product(d, ticks_per_byte, others);
     keep(hn::IfThenElseZero(is_satellite, whole_product(d, satellite_ticks_per_byte, others)),
          terms.others_in_router);
@@ -200,9 +198,13 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   const V reached = term(terms.reached);
   const V router_room = hn::Sub(hn::Add(reached, router_wait), router_busy);
   if constexpr (kExtras == Extras::kLumps) router_burst = hn::Add(router_burst, term(terms.others_in_router));
+  const V router_idle = hn::Sub(reached, router_busy);
   router_busy = hn::Add(hn::Max(router_busy, hn::Sub(reached, router_burst)), term(terms.in_router));
   const V enters = hn::Max(reached, router_busy);
   const V link_room = hn::Sub(hn::Add(enters, term(terms.longest_wait)), link_busy);
+  // The LumpMeter must see those that wait.
+  if (kExtras == Extras::kLumps && is_any_negative(d, hn::Or(router_idle, hn::Sub(enters, link_busy))))
+    return false;
   link_busy =
       hn::Add(hn::Max(link_busy, kExtras != Extras::kNone ? hn::Sub(enters, term(terms.burst)) : enters),
               term(terms.on_link));
@@ -242,7 +244,15 @@ HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
   end_in(loop.leavers.refused, loop, place);
 }
 
+HWY_INLINE void show_router(Loop& loop, size_t place, TickTime before, TickTime after) {
+  const Terms& terms = loop.terms;
+  loop.lumps->at_router(loop.due[place],
+                        {TickTime{Ticks{terms.reached[place]}}, before, after, loop.satellite.queue,
+                         Ticks{terms.in_router[place]}, Ticks{terms.others_in_router[place]}});
+}
+
 // As hop_together(), for one packet, which it may also drop. A vector with one lane would take twice as long.
+template <Extras kExtras>
 HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   RouterState& router = *at_address<RouterState>(block.router[place]);
   LinkState& link = *at_address<LinkState>(block.link[place]);
@@ -266,6 +276,7 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   };
   if (loop.satellite.is_full(router.busy_until, reached)) [[unlikely]] {
     if (!router.lets_pass(reached) || !is_sure(loop.satellite.queue, router.busy_until)) return false;
+    if constexpr (kExtras == Extras::kLumps) show_router(loop, place, router.busy_until, router.busy_until);
     refuse(loop, place, nullptr);
     return true;
   }
@@ -273,6 +284,14 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   if (is_link_full ? !link.lets_pass(enters) || !is_sure(link.longest_wait, link_busy) : passed > until)
     return false;
 
+  if constexpr (kExtras == Extras::kLumps) {
+    show_router(loop, place, router.busy_until, router_busy);
+    if (stays != 0) {
+      loop.lumps->at_link(loop.due[place], static_cast<uint32_t>(&link - loop.links),
+                          {enters, link_busy, is_link_full ? link_busy : now_busy, link.longest_wait,
+                           Ticks{terms.on_link[place]}, Ticks{terms.others_on_link[place]}});
+    }
+  }
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);
   if (is_link_full) [[unlikely]] {
@@ -297,10 +316,11 @@ HWY_NOINLINE void hop_with_care(Loop& loop, const Addresses& block, size_t place
   loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{goes_down ? Exit::kDown : Exit::kEnded});
 }
 
+template <Extras kExtras>
 HWY_INLINE void hop_one_by_one(Loop& loop, const Addresses& block, size_t first, size_t end) {
 #pragma GCC unroll 4
   for (size_t place = first; place < end; ++place) {
-    if (!hop_alone(loop, block, place)) [[unlikely]]
+    if (!hop_alone<kExtras>(loop, block, place)) [[unlikely]]
       hop_with_care(loop, block, place);
   }
 }
@@ -319,9 +339,9 @@ HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Ad
     __builtin_prefetch(coming + place, 0, 2);
     if ((apart & kGroupBits) != 0 || !hop_together<kExtras>(loop, block, place, router_wait, router_burst))
         [[unlikely]]
-      hop_one_by_one(loop, block, place, place + kGroup);
+      hop_one_by_one<kExtras>(loop, block, place, place + kGroup);
   }
-  for (; place < count; ++place) hop_one_by_one(loop, block, place, place + 1);
+  for (; place < count; ++place) hop_one_by_one<kExtras>(loop, block, place, place + 1);
 }
 
 // A hop that took care has been counted already, and has left the exit of no link.

@@ -6,6 +6,7 @@
 
 #include "base/batch.hh"
 #include "dataplane/engine/buckets.hh"
+#include "dataplane/engine/lump_meter.hh"
 #include "dataplane/engine/timing_wheel.hh"
 
 namespace skein {
@@ -74,6 +75,8 @@ class PlainHops {
     uint64_t seed = 0;
   };
   void lose_by(Losses losses) { loop_.losses = losses; }
+  // Under a sample, in each epoch.
+  void show_lumps_to(LumpMeter& meter) { loop_.lumps = &meter, loop_.links = &buckets_.link(0); }
 
   // Of what a block's packets will read.
   struct alignas(64) Addresses {
@@ -100,6 +103,8 @@ class PlainHops {
     uint32_t satellites = 0;
     bool has_bursts = false;
     double weight = 1;  // Of every plain packet.
+    LumpMeter* lumps = nullptr;
+    const LinkState* links = nullptr;  // The first, if there is that meter.
     Tallies tallies;
     Losses losses;
     std::span<Packet> due;  // From the present block on.

@@ -316,7 +316,10 @@ void ChangeReader::note(const Change& made) {
                   [=](const Event& one) { return (one.until == kNever ? one.at : one.until) < past; });
     others.push_back(*made.written);
   }
-  for (const Event& event : made.events) context_->horizon.add(event, made.is_put_off);
+  for (const Event& event : made.events) {
+    context_->horizon.add(event, made.is_put_off);
+    context_->lump_rules.note(event);
+  }
 }
 
 ChangeOutcome wait_for_outcome(std::future<ChangeOutcome>& outcome) {

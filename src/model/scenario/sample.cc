@@ -10,7 +10,6 @@
 #include "model/scenario/queue_horizon.hh"
 #include "model/scenario/rain.hh"
 #include "model/scenario/reading.hh"
-#include "model/scenario/sample_warnings.hh"
 
 namespace skein {
 namespace {
@@ -135,11 +134,14 @@ void prepare_sample(Reading& reading) {
     has_long_lumps |= is_long;
   }
   if (sampled < std::ssize(scenario.traffic)) {
-    reading.warn(fmt::format(
-        "{}, and its synthetic counts give no share of the whole load, because some entries run whole",
-        kNoSyntheticDelay));
+    scenario.background.withheld = Background::Withheld::kShares;
+    reading.warn(
+        "background.sample: the result has no synthetic delay or share lost, because some entries run whole");
   } else if (has_long_lumps) {
-    reading.warn(fmt::format("{}, because lumps take over 1 ms of terminals' own links", kNoSyntheticDelay));
+    scenario.background.withheld = Background::Withheld::kDelay;
+    reading.warn(
+        "background.sample: the result has no synthetic delay, because lumps take over 1 ms of terminals' "
+        "own links");
   }
 }
 
@@ -161,13 +163,28 @@ void LeastSample::require(double given) const {
           : fmt::format("background.sample: with any sample, {}; run the whole load", why));
 }
 
-std::optional<BucketSpec> LumpRules::TerminalLinks::under(const Event& event) const {
-  if (!event.area || (!event.area->group.empty() && event.area->group != name)) return std::nullopt;
-  if (!event.alters_rate(direction) && !event.queue) return std::nullopt;
-  const BucketSpec& usual = settings.bucket(direction);
-  return BucketSpec{event.rate_for(direction).value_or(RateChange{}).of(usual.rate_bps) *
-                        share_in_rain(direction, event.rain_mm_h.value_or(0)),
-                    event.queue.value_or(usual.queue)};
+bool LumpRules::TerminalLinks::note(const Event& event) {
+  if (!event.area || (!event.area->group.empty() && event.area->group != name)) return false;
+  if (const std::optional<RateChange> rate = event.rate_for(direction))
+    rates_bps.insert(rate->of(settings.bucket(direction).rate_bps));
+  if (event.rain_mm_h) shares_in_rain.insert(share_in_rain(direction, *event.rain_mm_h));
+  const auto is_same = [&](const QueueLimit& one) {
+    return one.unit == event.queue->unit && one.amount == event.queue->amount;
+  };
+  if (event.queue && std::ranges::none_of(queues, is_same)) queues.push_back(*event.queue);
+  return event.alters_rate(direction) || event.queue;
+}
+
+std::vector<BucketSpec> LumpRules::TerminalLinks::buckets() const {
+  std::map<uint32_t, double> steps;
+  for (const double rate_bps : rates_bps) {
+    for (const double share : shares_in_rain) steps.emplace(step_of_rate(rate_bps * share), rate_bps * share);
+  }
+  std::vector<BucketSpec> all;
+  for (const auto& [step, rate_bps] : steps) {
+    for (const QueueLimit& queue : queues) all.push_back({rate_bps, queue});
+  }
+  return all;
 }
 
 LumpRules::LumpRules(const Scenario& scenario)
@@ -180,8 +197,17 @@ LumpRules::LumpRules(const Scenario& scenario)
   if (largest_bytes_ == 0) return;
   for (const auto& [links, bytes] : largest_sampled_sizes(scenario)) {
     const TerminalGroup& group = scenario.terminal_groups[links.first];
-    terminal_links_.push_back({links.first, links.second, group.name, group.settings, bytes});
+    const BucketSpec& usual = group.settings.bucket(links.second);
+    terminal_links_.push_back({links.first,
+                               links.second,
+                               group.name,
+                               group.settings,
+                               bytes,
+                               {usual.rate_bps + group.settings.noise(links.second).rate_spread_bps / 2},
+                               {1},
+                               {usual.queue}});
   }
+  for (const Event& event : scenario.events) note(event);
   for (const Gateway& gateway : scenario.gateways) gateways_.push_back(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) endpoints_.push_back(endpoint.name);
   std::ranges::sort(gateways_);
@@ -230,15 +256,30 @@ void LumpRules::include(const Event& event, LeastSample& least) const {
 LeastSample LumpRules::least_with(const Event& event) const {
   LeastSample least;
   if (largest_bytes_ > 0) include(event, least);
-  for (const TerminalLinks& links : terminal_links_) {
-    const std::optional<BucketSpec> bucket = links.under(event);
-    if (!bucket) continue;
-    const double rate_bps = bucket->rate_bps * links.settings.reach.rate_at_min_elevation;
-    least.raise(kLumpsInQueue * links.largest_bytes / bytes_in_queue(bucket->queue, rate_bps),
-                fmt::format("the queues of \"{}\" would hold fewer than {:g} lumps under this event",
-                            links.name, kLumpsInQueue));
+  for (TerminalLinks links : terminal_links_) {
+    // While it is the latest, the settings that it gives are its own.
+    if (event.rate_for(links.direction)) links.rates_bps.clear();
+    if (event.rain_mm_h) links.shares_in_rain.clear();
+    if (event.queue) links.queues.clear();
+    if (!links.note(event)) continue;
+    for (const BucketSpec& bucket : links.buckets()) {
+      const double rate_bps = bucket.rate_bps * links.settings.reach.rate_at_min_elevation;
+      const std::string when =
+          fmt::format("at {:g} Mbit/s, with this event and any other", bucket.rate_bps / 1e6);
+      least.raise(kLumpsInQueue * links.largest_bytes / bytes_in_queue(bucket.queue, rate_bps),
+                  fmt::format("the queues of \"{}\" would hold fewer than {:g} lumps {}", links.name,
+                              kLumpsInQueue, when));
+      if (links.direction == Direction::kUp) {
+        least.raise(8 * links.largest_bytes / rate_bps / kShortLumpS,
+                    fmt::format("lumps would take over 1 ms of the uplinks of \"{}\" {}", links.name, when));
+      }
+    }
   }
   return least;
+}
+
+void LumpRules::note(const Event& event) {
+  for (TerminalLinks& links : terminal_links_) links.note(event);
 }
 
 }  // namespace skein

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <bit>
 #include <cmath>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +20,10 @@ inline double weight_of(const Scenario& scenario, const Traffic& traffic) {
 }
 inline uint32_t lump_bytes(uint32_t own_bytes, double weight) {
   return static_cast<uint32_t>(own_bytes * weight);
+}
+// Floats are in the order of their bits, of which this keeps 32 steps for each doubling.
+inline uint32_t step_of_rate(double rate_bps) {
+  return std::bit_cast<uint32_t>(static_cast<float>(rate_bps)) >> 18;
 }
 double mean_lump_bytes(const Scenario& scenario, const Traffic& traffic);
 // Or the largest packet, if that is larger.
@@ -49,8 +55,14 @@ class LumpRules {
     TerminalSettings settings;
     uint32_t largest_bytes = 0;
 
-    // Their bucket under an event, if that gives them another rate or queue.
-    std::optional<BucketSpec> under(const Event& event) const;
+    // What they have at some time. Events that overlap may give any combination.
+    std::set<double> rates_bps, shares_in_rain{1};
+    std::vector<QueueLimit> queues;
+
+    // False if it gives them none of those.
+    bool note(const Event& event);
+    // Each combination, but only one of those whose rates are within 2%.
+    std::vector<BucketSpec> buckets() const;
   };
 
   explicit LumpRules(const Scenario& scenario);
@@ -58,7 +70,10 @@ class LumpRules {
   // For the buckets between routers, with the scenario's events.
   const LeastSample& least() const { return least_; }
   // For an event that comes during the run. It takes any terminal's link that it alters to be nearly full.
+  // Between routers it is judged alone, since the verdict sees what lumps do there.
   LeastSample least_with(const Event& event) const;
+  // Once such an event has been made.
+  void note(const Event& event);
   const std::vector<TerminalLinks>& terminal_links() const { return terminal_links_; }
 
  private:

@@ -45,6 +45,11 @@ class Demand {
     if (connections_.has_flow(flow))
       __builtin_prefetch(&connections_.all()[connections_.part_of(flow).connection]);
   }
+  uint32_t entry_of(uint32_t flow) const {
+    if (flow < flows_.size()) return flows_[flow].entry;
+    return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
+                                       : flow_to_later_gateway(flow).entry;
+  }
   // The sum over all flows.
   double packets_per_s() const { return packets_per_s_; }
 
@@ -97,11 +102,6 @@ class Demand {
     return connections_.has_flow(flow) && connections_.part_of(flow).is_ack;
   }
   Flow flow_to_later_gateway(uint32_t number) const;
-  uint32_t entry_of(uint32_t flow) const {
-    if (flow < flows_.size()) return flows_[flow].entry;
-    return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
-                                       : flow_to_later_gateway(flow).entry;
-  }
 
   std::span<const Traffic> entries_;
   uint64_t size_key_;

@@ -4,7 +4,6 @@
 
 #include <array>
 #include <map>
-#include <set>
 
 #include "model/scenario/queue_horizon.hh"
 #include "model/traffic/gaps.hh"
@@ -33,8 +32,7 @@ class LinkUse {
  public:
   // `rate_bps` is what its link is offered while it is on.
   void add(double rate_bps, double mean_bps, double usual_bytes, double on_s) {
-    // Floats are in the order of their bits, of which these keep 32 steps for each doubling.
-    Step& step = steps_[std::bit_cast<uint32_t>(static_cast<float>(rate_bps)) >> 18];
+    Step& step = steps_[step_of_rate(rate_bps)];
     step.mean_bps += mean_bps;
     step.rates += mean_bps * rate_bps;
     step.sizes += mean_bps * usual_bytes;
@@ -122,18 +120,13 @@ std::map<uint32_t, LinkUses> uses_of_links(const Network& network, const Demand&
   return uses;
 }
 
-void include_links(const Scenario& scenario, const LumpRules::TerminalLinks& links, const LinkUses& uses,
-                   LeastSample& least) {
-  std::set<std::pair<double, double>> seen;
-  const auto include = [&](const BucketSpec& bucket) {
+void include_links(const LumpRules::TerminalLinks& links, const LinkUses& uses, LeastSample& least) {
+  for (const BucketSpec& bucket : links.buckets()) {
     const auto is_enough = [&](double sample) {
       return std::ranges::all_of(
           uses, [&](const LinkUse& use) { return use.error(links, bucket, sample) <= kMostError; });
     };
-    if (least.sample >= 1 ||
-        !seen.emplace(bucket.rate_bps, bytes_in_queue(bucket.queue, bucket.rate_bps)).second ||
-        is_enough(least.sample))
-      return;
+    if (least.sample >= 1 || is_enough(least.sample)) continue;
     double too_small = least.sample, enough = 1;
     while (enough > too_small * 1.001) {
       const double middle = std::sqrt(too_small * enough);
@@ -143,12 +136,6 @@ void include_links(const Scenario& scenario, const LumpRules::TerminalLinks& lin
         enough,
         fmt::format("lumps would change by over 1% what gets through the {}links of \"{}\" at {:g} Mbit/s",
                     links.direction == Direction::kUp ? "up" : "down", links.name, bucket.rate_bps / 1e6));
-  };
-  BucketSpec usual = links.settings.bucket(links.direction);
-  usual.rate_bps += links.settings.noise(links.direction).rate_spread_bps / 2;
-  include(usual);
-  for (const Event& event : scenario.events) {
-    if (const std::optional<BucketSpec> bucket = links.under(event)) include(*bucket);
   }
 }
 
@@ -162,7 +149,7 @@ LeastSample least_sample(const Network& network, const Demand& demand) {
     const std::map<uint32_t, LinkUses> uses = uses_of_links(network, demand, direction);
     for (const LumpRules::TerminalLinks& links : rules.terminal_links()) {
       if (const auto found = uses.find(links.group); links.direction == direction && found != uses.end())
-        include_links(network.scenario(), links, found->second, least);
+        include_links(links, found->second, least);
     }
   }
   return least;

@@ -58,6 +58,7 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   for (const Part& part : parts) {
     hosts.push_back(part.facts);
     evidence.brief_stalls[part.facts.host] = part.brief_stalls;
+    for (const auto& [subject, sum] : part.lump_errors.by_subject) evidence.lump_errors.add(sum);
     // Format 1 had the files in the part itself.
     if (sources.with_files && part.format > 1) account_for_files(hosts.back(), *sources.with_files, evidence);
     for (size_t endpoint = 0; endpoint < std::min<size_t>(header.endpoints, part.last_entry.size());

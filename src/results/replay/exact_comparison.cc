@@ -81,9 +81,10 @@ size_t ExactComparison::differing() const {
       std::ranges::count_if(pairs_, [](const auto& each) { return !each.second.agrees(); }));
 }
 
-// Totals cannot be cut at the time of a disturbance.
+// Totals cannot be cut at the time of a disturbance, and those of a partial sample give no shares.
 bool ExactComparison::has_synthetic() const {
-  return run_.disturbed == kNever && run_.synthetic.offered > 0 && exact_synthetic_.offered > 0;
+  return run_.disturbed == kNever && !run_.synthetic.is_mixed && run_.synthetic.offered > 0 &&
+         exact_synthetic_.offered > 0;
 }
 
 bool ExactComparison::synthetic_agrees() const {

@@ -26,9 +26,6 @@ struct PairFigures {
 // packets are judged in their place.
 class ExactComparison {
  public:
-  static constexpr Nanos kMostDelayOff = std::chrono::microseconds{500};
-  static constexpr double kMostLossOff = 0.01;
-
   ExactComparison(const Recording& recording, const std::filesystem::path& exact_folder, bool strict = false);
 
   // As for a Comparison.

@@ -68,6 +68,7 @@ RunFacts::RunFacts(const fs::path& folder) try {
   synthetic.lost = synthetic.offered - counts.at("delivered").get<uint64_t>();
   if (const auto& delay = counts.at("mean_delay_ns"); !delay.is_null() && synthetic.lost < synthetic.offered)
     synthetic.mean_delay = Nanos{delay.get<int64_t>()};
+  synthetic.is_mixed = counts.contains("mixed");
   digest = counts.at("digest");
   end = run_time(summary.at("time_ns").get<int64_t>());
   if (const auto& stopped = summary.at("stopped"); !stopped.is_null())

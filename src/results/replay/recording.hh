@@ -16,6 +16,7 @@ struct SyntheticFigures {
 
   uint64_t offered = 0, lost = 0;
   std::optional<Nanos> mean_delay;
+  bool is_mixed = false;  // Some were sampled, and some ran whole.
 };
 
 // What a replay needs of a summary.json.

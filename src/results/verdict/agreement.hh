@@ -11,6 +11,10 @@
 // loose run both use them.
 namespace skein {
 
+// How far a mean delay and a share of packets that is lost may be from the whole, exact model's.
+inline constexpr Nanos kMostDelayOff = std::chrono::microseconds{500};
+inline constexpr double kMostLossOff = 0.01;
+
 // The model has delivered a packet that the receiver's own interface then refuses, or has no LAN for.
 bool has_arrived(const Ending& packet);
 bool has_same_fate(const Ending& a, const Ending& b);

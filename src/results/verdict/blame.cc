@@ -235,6 +235,7 @@ class Inquiry {
             100 * waits.busiest_load);
       case Cause::kNetwork:
       case Cause::kRough:
+      case Cause::kLumps:
         break;
     }
     return "because its packets were slow to reach the others. Leave it out.";
@@ -278,8 +279,8 @@ class Inquiry {
 }  // namespace
 
 std::string_view name_of(Cause cause) {
-  return std::array<std::string_view, 8>{"hypervisor", "load",    "stalls",       "edge",
-                                         "link_state", "network", "applications", "rough"}
+  return std::array<std::string_view, 9>{"hypervisor", "load",         "stalls", "edge", "link_state",
+                                         "network",    "applications", "rough",  "lumps"}
       .at(index_of(cause));
 }
 

@@ -17,7 +17,8 @@ struct Blame {
     kLinkState,
     kNetwork,
     kApplications,
-    kRough
+    kRough,
+    kLumps
   };
 
   Cause cause = Cause::kStalls;

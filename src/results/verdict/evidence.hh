@@ -47,6 +47,7 @@ struct Evidence {
   HostGroup absent;                       // Hosts that had died by the time that the result was made.
   HostGroup without_files;  // Hosts that stored their applications' files, which the result lacks.
   std::map<HostId, std::vector<HostStall>> brief_stalls;  // Those of kStallFeltAfter or more.
+  LumpErrors lump_errors;
 };
 
 // The summary of a run that is over.

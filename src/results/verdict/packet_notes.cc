@@ -63,14 +63,12 @@ std::optional<std::string> PacketNoteTally::trace_warning(const RunHeader& heade
 }
 
 std::optional<std::string> PacketNoteTally::background_warning(const Background& background) const {
-  if (shared_drops_ == 0 || (background.sample == 1 && !background.has_lead())) return std::nullopt;
+  if (shared_drops_ == 0 || !background.has_lead()) return std::nullopt;
   return fmt::format(
-      "queues between routers dropped {} of the real packets, and {}; `skein replay RUN --exact` gives the "
-      "exact model's",
-      shared_drops_,
-      background.sample < 1
-          ? "in a sample that loss can be several times too low for bursts, and too high for paced flows"
-          : "under a lead the synthetic loss and delay are those of a sky without real packets");
+      "queues between routers dropped {} of the real packets, and under a lead the synthetic loss and delay "
+      "are "
+      "those of a sky without real packets; `skein replay RUN --exact` gives the exact model's",
+      shared_drops_);
 }
 
 }  // namespace skein

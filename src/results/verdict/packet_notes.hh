@@ -33,7 +33,7 @@ class PacketNoteTally {
   PacketNotes summarise(const RunHeader& header) const;
   // If routes were slower than the delays of traces.
   std::optional<std::string> trace_warning(const RunHeader& header) const;
-  // If real packets met full queues between routers, where a sample and a lead each get something wrong.
+  // If real packets met full queues between routers, which under a lead the background does not feel.
   std::optional<std::string> background_warning(const Background& background) const;
   bool has_tcp() const { return has_tcp_; }
 

@@ -8,6 +8,7 @@
 #include "record/host_facts.hh"
 #include "results/verdict/blame.hh"
 #include "results/verdict/largest_partition.hh"
+#include "results/verdict/lump_effect.hh"
 #include "results/verdict/packet_notes.hh"
 #include "results/verdict/user_summary.hh"
 
@@ -100,7 +101,8 @@ struct Summary {
   Totals totals;
   uint64_t mean_delay_ns = 0;  // Of delivered synthetic packets.
   Nanos error_p99{0};
-  PacketNotes packet_notes;  // Empty while the run is going.
+  PacketNotes packet_notes;              // Empty while the run is going.
+  std::vector<LumpEffect> lump_effects;  // Likewise, or without a sample.
   bool has_controller = false;
   uint64_t answers = 0, answers_late = 0;
   uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;

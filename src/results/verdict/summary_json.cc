@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hh"
-#include "model/scenario/sample_warnings.hh"
 #include "results/verdict/names.hh"
 #include "results/verdict/summary.hh"
 
@@ -143,8 +142,13 @@ void add_counts(Json& json, const Summary& summary) {
   json["synthetic"] = fates_json(
       totals.synthetic,
       {{"hops", totals.synthetic_hops},
-       {"mean_delay_ns", has_no_synthetic_delay(summary.warnings) ? Json{} : Json(summary.mean_delay_ns)},
+       {"mean_delay_ns",
+        summary.background.withheld != Background::Withheld::kNothing ? Json{} : Json(summary.mean_delay_ns)},
        {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
+  if (summary.background.withheld == Background::Withheld::kShares) json["synthetic"]["mixed"] = true;
+  for (const LumpEffect& one : summary.lump_effects)
+    json["lumps"].push_back(
+        {{"of", one.name}, {"packets", one.packets}, {"wait_ns", one.wait.count()}, {"loss", one.loss}});
   if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;

@@ -189,6 +189,28 @@ class Judge {
                                     node_name(header_, ends.second), share.percent(), among_pairs(count)));
   }
 
+  // Likewise. The errors are about in proportion to a lump's size.
+  void check_lumps() {
+    const std::vector<LumpEffect>& all = summary_.lump_effects;
+    const auto count = std::ranges::count_if(all, [](const LumpEffect& one) { return one.of_limit() > 1; });
+    if (count == 0) return;
+    const LumpEffect& worst = all.front();
+    if (summary_.verdict < Verdict::kLate) {
+      const double enough = 1 / (1 + (1 / header_.background.sample - 1) / (2 * worst.of_limit()));
+      summary_.blame = {
+          Blame::Cause::kLumps, "",
+          fmt::format("Packets met queues that were full, or nearly, where a sample's lumps matter. {}",
+                      enough > 0.5 ? "Run the whole load."
+                                   : fmt::format("Try `--sample {:.2g}`, or the whole load.", enough))};
+    }
+    add(Verdict::kLate,
+        fmt::format(
+            "lumps moved the mean wait of the packets \"{}\" by about {:.2f} ms, and their loss by about "
+            "{:.1f} points{}",
+            worst.name, 1e3 * to_seconds(worst.wait), 100 * worst.loss,
+            count > 1 ? fmt::format("; {} more sets are over the limits", count - 1) : ""));
+  }
+
  private:
   // In exact order an engine that trails the clock changes no answer, and real packets that were on time show
   // that no application saw it.
@@ -419,6 +441,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
   if (evidence != nullptr) rules.check_counts(*evidence);
   rules.check_lateness(evidence);
   if (evidence != nullptr) rules.check_rough(evidence->packets.rough);
+  rules.check_lumps();
 }
 
 }  // namespace skein

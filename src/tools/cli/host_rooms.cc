@@ -60,14 +60,12 @@ std::future<void> warn_if_unfit(Scenario scenario, const ChosenHosts& chosen, co
     // Only one host is tried, and meanwhile, so that neither preview lasts into the run.
     auto fewer =
         std::async(std::launch::async, [&] { return fewer_hosts(scenario, chosen.hosts, options, 1); });
-    if (!is_slight(scenario) || scenario.background.sample < 1) {
+    if (!is_slight(scenario)) {
       const Preview preview{scenario, rooms_for(scenario, chosen, options), kQuickSurvey};
       if (!preview.fit.fits()) {
         remark("skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",
                fmt::join(preview.fit.problems, "; "), preview.fit.remedy());
       }
-      if (const std::optional<std::string> warning = warning_of_lumps(preview))
-        remark("skein: warning: {}\n", *warning);
     }
     if (const std::optional<size_t> count = fewer.get())
       remark("skein: {}\n", fewer_hosts_advice(*count, chosen.hosts.size()));

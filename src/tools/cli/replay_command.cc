@@ -33,7 +33,7 @@ void require_sound(const nlohmann::json& summary) {
     throw NotSaved("the replay proves nothing, because " + why);
   };
   if (was_interrupted()) fail("it was stopped");
-  // Offline, only rough packets make a run late, and its replay has the same ones.
+  // Offline, only rough packets and lumps make a run late, and its replay has the same ones.
   if (verdict_named(summary.at("verdict").get<std::string>()) > Verdict::kLate)
     fail(summary.at("reasons").at(0));
   if (summary.at("releases").at("out_of_order") != 0) fail("it ran hops out of order");

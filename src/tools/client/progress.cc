@@ -61,6 +61,9 @@ std::string hosts_down(const Json& summary) {
 
 std::string describe_fates(const char* label, const Json& fates) {
   if (fates.at("offered") == 0) return {};
+  if (fates.contains("mixed"))
+    return fmt::format("  {:<10} {} packets, of which some were sampled\n", label,
+                       roughly(fates.at("offered")));
   const uint64_t expired = fates.value("expired", uint64_t{0});
   std::string text = fmt::format("  {:<10} {} packets, {} delivered", label, roughly(fates.at("offered")),
                                  percent(fates.at("delivered"), fates.at("offered")));

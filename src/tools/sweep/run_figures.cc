@@ -127,8 +127,9 @@ std::optional<double> RunFigures::number(std::string_view column) const {
 
 std::optional<double> RunFigures::percent_lost(const std::string& kind) const {
   const double offered = number(kind + ".offered").value_or(0);
-  if (offered <= 0) return std::nullopt;
-  return 100 * (1 - number(kind + ".delivered").value_or(0) / offered);
+  const std::optional<double> delivered = number(kind + ".delivered");
+  if (offered <= 0 || !delivered) return std::nullopt;
+  return 100 * (1 - *delivered / offered);
 }
 
 std::optional<double> RunFigures::mean_delay_ms(const std::string& kind) const {
@@ -164,6 +165,13 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
     if (const size_t dot = column.find('.'); dot != std::string_view::npos)
       figures.cells[column] =
           cell_of(summary.at(column.substr(0, dot)).value(column.substr(dot + 1), Json{}));
+  }
+  // A sampled packet stands for many, and a whole one for itself, so their counts give no shares.
+  if (summary.at("synthetic").contains("mixed")) {
+    for (auto& [column, cell] : figures.cells) {
+      if (column.starts_with("synthetic.") && column != "synthetic.offered" && column != "synthetic.digest")
+        cell.clear();
+    }
   }
   figures.cells["real_mean_delay_ns"] = real_mean_delay(result / "flows.csv");
   const Json& stop = summary.at("stopped");

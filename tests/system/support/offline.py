@@ -33,7 +33,7 @@ def stream(sender, to, every, until, start=0, **fields):
     return [Packet(sent, sender, to, **fields) for sent in range(start, until, every)]
 
 
-def send(skein, settings, packets, hosts=1, workers=None):
+def send(skein, settings, packets, hosts=1, workers=None, expect=VALID):
     """Returns the Result, having checked the promises. A packet may be a tuple of Packet's first fields.
 
     The result's `packets` are in order of time, and those of one instant in the order given.
@@ -44,7 +44,7 @@ def send(skein, settings, packets, hosts=1, workers=None):
         writer.writerow("from" if field == "sender" else field for field in Packet._fields)
         writer.writerows(sorted((Packet(*each) for each in packets), key=lambda packet: packet.sent_ns))
     options = ("--hosts", hosts, *(("--workers", workers) if workers else ()))
-    result = skein.run(settings, "--offline", "--packets", table, *options, expect=VALID)
+    result = skein.run(settings, "--offline", "--packets", table, *options, expect=expect)
     assert len(result.packets) == len(packets)
     evidence = Evidence(result, {}, Record())
     breaches = find_breaches(evidence)

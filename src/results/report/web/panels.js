@@ -11,7 +11,9 @@ export function headline({nodes, synthetic, real, releases, handovers, offline})
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
       'Synthetic packets', scaled(synthetic.offered),
-      synthetic.offered > 0 ?
+      synthetic.mixed ?
+          'of which some were sampled' :
+          synthetic.offered > 0 ?
           `${percent(synthetic.delivered, synthetic.offered)} delivered${
               synthetic.mean_delay_ns === null ? '' : `, in ${span(synthetic.mean_delay_ns)}`}` :
                                                  'none'

@@ -154,5 +154,22 @@ TEST(Sample, RefusesALiveEventThatLumpsWouldGetWrong) {
   EXPECT_NO_THROW(sampled.read({"test", {"node=g", "rate=2 Gbit/s"}}, at_ms(1000)));
 }
 
+TEST(Sample, JudgesEventsOnTerminalsLinksTogether) {
+  const std::string slow = "[[events]]\nat = '1 s'\ngroup = 'homes'\ndown_rate = '6 Mbit/s'\n",
+                    wet = "[[events]]\nat = '1 s'\ngroup = 'homes'\nrain = '160 mm/h'\n";
+  const std::vector<std::string> sets{"background.sample=0.1"};
+  EXPECT_EQ(refusal_of_sample(sets, slow), "");
+  EXPECT_EQ(refusal_of_sample(sets, wet), "");
+  EXPECT_THAT(refusal_of_sample(sets, slow + wet), HasSubstr("downlinks of \"homes\" at 1.2"));
+
+  const ChangeRequest slower{"test", {"group=homes", "down_rate=200 Mbit/s", "queue=1 s"}},
+      shorter{"test", {"group=homes", "queue=10 ms"}};
+  ChangeReader reader{
+      town_with({"background.sample=0.1", "terminal.down_rate=10 Gbit/s", "terminal.up_rate=10 Gbit/s"})};
+  EXPECT_NO_THROW(reader.read(shorter, at_ms(1000)));
+  reader.note(reader.read(slower, at_ms(1000)));
+  EXPECT_THROW(reader.read(shorter, at_ms(1000)), InputError);
+}
+
 }  // namespace
 }  // namespace skein

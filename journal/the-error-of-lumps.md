@@ -1,0 +1,58 @@
+# The error of lumps
+
+## The problem
+
+[A sample](a-sample.md) gave wrong figures under the verdict `valid`. Real bursts into a full queue lost 5.9% for 26.8%, and five links at 90% gave a wait of 1.9 ms for 0.3. A warning is no fix.
+
+Both have one cause. Over any span, the work that a sample offers a bucket has 1/K times the variance of the whole load's. A backlog near empty, and the room in a queue near full, are both that variance over twice the link's distance from 100%.
+
+## Can it be made right?
+
+**Spread each lump over time,** as its 1/K packets. I tried it in a model of one queue, with 10 s for each figure.
+
+| a lump is spread over | bursts at 105%: loss | a link at 90%: wait, ms | a paced flow at 107%: loss |
+|---|---|---|---|
+| No time, as built | 2.7% | 0.335 | 3.8% |
+| 0.08 ms, about its own time | 5.3% | 0.423 | 2.8% |
+| 1 ms | 11.5% | 0.323 | 1.8% |
+| 5 ms | 20.2% | 0.199 | 1.4% |
+| 20 ms | 11.9% | 0.082 | 1.2% |
+| 100 ms | 21.0% | 0.022 | 5.0% |
+| The whole load | 38.8% | 0.021 | 2.5% |
+
+Spreading moves no variance out of spans longer than itself, and a queue at 105% remembers 400 lumps. The wait is right only at 100 ms, which would also smear Halyard's real bursts of 200 ms. The loss is never right. The sample does not know what the packets that it left out did.
+
+**Run whole the entries that cross a full bucket.** Each of Halyard's three entries crosses one, so nothing would be sampled. Choosing by flow and by slot is the lead's feed again, which costs a thread more than four cores have. It was not built.
+
+**Mark every real packet that a shared queue drops or holds,** as a lead marks rough ones. Halyard's worst pairs lose 5% and wait 8 ms in true overloads, which a sample gets right, so every run of it would fail.
+
+## What was built
+
+The engine estimates the error, and the verdict fails if that is too large (`model/bucket/lump_noise.hh`).
+
+**Waits.** From when a queue was last empty or last full, its backlog is a random walk. Lumps have added a variance V, the sum of each one's time by the time of its other packets. If the walk is D from that edge, V / 2D is an unbiased estimate of what the variance has added, both at a steady load and on the ramp of an overload. It cannot be more than D, and that limit makes it too small. The lesser of V / D and D was mostly about three quarters of the true error at loads of 80 to 99.5%, so the engine takes 4/3 of it.
+
+**Loss.** If lumps brought a queue to its top that much too soon, as much of the work that it then drops is undue. And a full queue drops a packet by the load just before it, where "just" is some dozens of packets, or of lumps. The difference between the whole packets' load over those two times is the error in the chance of a drop. It is positive in a burst, negative for a paced flow, and nothing on average for Poisson arrivals.
+
+One queue, with packets of 2 µs, a sample of 0.025 and a queue of 20 ms. Each cell is the true error, and then the estimate. Loss is how many points more the whole load loses.
+
+| the real flow | wait at 90%, ms | at 97% | at 102% | loss at 102% | at 107% |
+|---|---|---|---|---|---|
+| A call, 1% of the link | 0.26; 0.27 | 1.07; 1.05 | 1.69; 1.81 | -0.2; -0.2 | -1.0; -0.3 |
+| Paced, 10% | 0.23; 0.24 | 0.98; 0.99 | 1.56; 1.75 | -1.1; -5.0 | -2.8; -5.2 |
+| Poisson, 30% | 0.20; 0.24 | 0.71; 0.84 | 1.19; 1.45 | 0.2; 0.3 | 0.2; 0.7 |
+| Bursts of 20, 1% | 0.25; 0.29 | 1.05; 1.08 | 1.65; 1.83 | 9.2; 48 | 37; 53 |
+
+The wait's estimate is good. The loss's is mostly too large, by up to 15 times, which fails some runs that were right. It misses one thing. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
+
+Halyard at 0.05 and 0.083, with a table of packets, stays `valid`: its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.23 ms and 0.3 points.
+
+An estimate starts afresh when a satellite changes host. No fate depends on it.
+
+## Events
+
+Two events can together make a queue too short for lumps. Between routers the verdict now sees that. A terminal's own link is not metered, so its rule takes every combination of the rates, rains and queues that events give the group, whether or not they overlap. A live event is judged with each of those, and with the live ones before it.
+
+## Entries that run whole
+
+Their packets and the lumps count alike, so the synthetic share lost was 44% for 14%. Weighing them needs a twin of every total, in three inner loops. The result gives no such share instead.
