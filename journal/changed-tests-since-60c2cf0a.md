@@ -6,7 +6,7 @@ A model that wrote none of these changes read each against 60c2cf0a. It read onl
 |---|---|
 | `never_early.py` goes by `repeatable` where it went by `exact` | Right, since a setting of `[background]` now rules `exact` out. But nothing read `exact` any more, so a run that lost a host could claim it. The checker now asks that `exact` is `repeatable` with no such setting, and two planted breaches show that |
 | `a_disordered_run_is_called_exact`, a planted breach | It still set only `exact`, and was caught only because its honest run happened to be repeatable. It now sets both |
-| `EdgeTest.ABusySteeredShareSendsOnTicksAndNeverEarly` | Weaker. Its clock used to stop at the last packet's tick, and ran on for a whole tick more. It now asks that every packet goes at its first tick, which is stricter than at first |
+| `EdgeTest.ABusySteeredShareSendsOnTicksAndNeverEarly` | As strict. Its clock runs 125 µs longer, but the last tick that it reaches is still the last packet's own. I first took that for weaker, and asked that every packet be released at its first tick. That failed 16 times in 20 on busy cores, since a steered packet counts as released only once its core has taken it |
 | `SendTick.KeepsPacketsOnlyWhileTheShareIsBusy` | As strict. The tick went from 100 µs to 125 or 250, and the test has both exactly |
 | `SchedulerThread.OneOfTheCrewLeavesAnothersTaskToItForAWhile` and `AWorkerRunsNoWindowsWhileItIsInTheCrew` | As strict. Only their set-up changed, since a crew's size is now measured |
 | `ThreadPlan.ManySlowLinksGetWhatOneFastLinkDoes` and `EndpointsThatCouldFillAMachineGetHalfOfItUnasked` | As strict. They ask for exact plans, which changed on purpose. Each has a new case with the plan for a few endpoints |

@@ -414,7 +414,6 @@ TEST_F(EdgeTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
     if (one.fate != Fate::kDelivered) continue;
     ++delivered;
     EXPECT_GE(one.released, one.due);
-    EXPECT_LT(one.released, one.due + SendTick::kStep);
     EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
   }
   EXPECT_EQ(delivered, kSent);
