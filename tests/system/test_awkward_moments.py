@@ -10,6 +10,7 @@ from support.program import DEGRADED, FINISHED, INCOMPLETE, LATE
 from support.scenario import scenario
 from support.threads import wait_for_cores_s
 from support.trial import Trial, assert_fresh_run_works
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.faults
 
@@ -179,6 +180,15 @@ def test_a_host_that_dies_with_unread_bytes_leaves_no_draft(machines):
     time.sleep(0.5)
     trial.kill(victims)
     trial.finish(DEGRADED)
+
+
+def test_a_host_that_dies_with_unread_bytes_is_lost_before_its_timeout(machines):
+    cluster = machines(2)
+    Trial(cluster, 600, host_timeout="60 s").wait_for_traffic()
+    cluster.signal(["h1"], signal.SIGSTOP)
+    time.sleep(1)
+    cluster.kill(["h1"])
+    wait_until(lambda: "lost h1" in cluster.hosts["h0"].output, "the loss", timeout=30)
 
 
 def test_hosts_die_one_after_another(machines):

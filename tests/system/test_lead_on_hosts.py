@@ -7,8 +7,9 @@ import time
 import pytest
 from support.congestion import congested_scenario
 from support.offline import MS, send, stream, world
-from support.program import BAD_INPUT, FINISHED
+from support.program import BAD_INPUT, DEGRADED, FINISHED
 from support.scenario import background_load, scenario
+from support.waiting import wait_until
 from test_lead_equals_exact import poisson, random_world, real_rows
 from test_lead_in_real_time import PINGS, answers
 
@@ -22,9 +23,12 @@ def random_case(seed, **background):
     return settings, ahead, packets, {"hosts": draw.choice([2, 3, 4]), "workers": draw.choice([1, 2])}
 
 
-@pytest.mark.parametrize("seed", [*range(5), 13, 166])
-def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed):
-    settings, ahead, packets, layout = random_case(seed, hot="0 %")
+# Each packet is copied before it is first parked, and no copy is parked.
+@pytest.mark.parametrize(
+    "seed, slack", [(0, 0), (1, 0), (2, 0), (13, 0), (166, 0), (3, 20), (4, 1), (13, 100)]
+)
+def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed, slack):
+    settings, ahead, packets, layout = random_case(seed, hot="0 %", slack=f"{slack} ms")
     exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout)
     assert real_rows(spread) == real_rows(exact)
     assert spread.table("hops") == exact.table("hops")
@@ -64,26 +68,33 @@ def test_endpoints_that_ask_for_different_hosts_are_refused(skein):
     assert "one host has every endpoint" in refusal.stderr
 
 
-def test_a_real_time_run_equals_its_replay_and_the_exact_model(skein):
+@pytest.mark.parametrize("hot, slack", [("0 %", "0 s"), ("0 %", "20 ms"), ("80 %", "20 ms")])
+def test_a_real_time_run_equals_its_replay_and_with_all_hot_the_exact_model(skein, hot, slack):
     settings = congested_scenario(random.Random("hosts"), seconds=3)
-    result = skein.run({**settings, "background": {"lead": "500 ms", "hot": "0 %"}}, "--hosts", 3)
+    background = {"lead": "500 ms", "hot": hot, "slack": slack}
+    result = skein.run({**settings, "background": background}, "--hosts", 3)
     assert result.summary["real"]["queue_full"] > 0
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
-    skein("replay", result.folder, "--exact", "--out", "exact", expect=FINISHED)
-    assert answers(skein.folder / "exact") == answers(result.folder)
+    if hot == "0 %":
+        skein("replay", result.folder, "--exact", "--out", "exact", expect=FINISHED)
+        assert answers(skein.folder / "exact") == answers(result.folder)
 
 
-def start_pings(hosts, lead, **settings):
+def status(hosts):
+    return hosts.skein("status", "--json", *hosts.options, expect=None).json()
+
+
+def start_pings(hosts, lead, background=(), **settings):
+    """Returns the run, and the front's host."""
     hosts.start()
-    settings = scenario(
-        duration="1 h", apps=PINGS, background={"lead": lead}, **background_load(), **settings
-    )
+    background = {"lead": lead, **dict(background)}
+    settings = scenario(duration="1 h", apps=PINGS, background=background, **background_load(), **settings)
     run = hosts.skein.start_run(settings, *hosts.options, "--hosts", len(hosts.names))
     return run, hosts.skein.wait_for_run_time(run, 0.3, *hosts.options)["front_host"]
 
 
 def stop_after(hosts, run, seconds):
-    now = hosts.skein("status", "--json", *hosts.options, expect=None).json()["time_ns"] / 1e9
+    now = status(hosts)["time_ns"] / 1e9
     hosts.skein.wait_for_run_time(run, now + seconds, *hosts.options)
     hosts.skein("stop", *hosts.options)
 
@@ -105,3 +116,53 @@ def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     assert 0 < result.hosts[front]["waits"]["least_lead_left_ns"] < 8600 * MS
     assert not any(name in reason for name in others for reason in result.summary["reasons"])
     assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+@pytest.mark.faults
+@pytest.mark.parametrize("background", [{}, {"slack": "20 ms"}], ids=["exact-order", "slack"])
+def test_the_lead_hides_a_silent_death_and_the_hole_is_marked(machines, background):
+    hosts = machines(3)
+    run, front = start_pings(hosts, "4 s", background, host_timeout="2 s")
+    victim = next(name for name in hosts.names if name != front)
+    hosts.signal([victim], signal.SIGSTOP)
+    died = time.time_ns()
+    summary = wait_until(lambda: (now := status(hosts)).get("takeovers") and now, "the takeover")
+    back = max(each["back_ns"] for each in summary["takeovers"])
+    hosts.skein.wait_for_run_time(run, back / 1e9 + 1, *hosts.options)
+    hosts.kill([victim])
+    hosts.skein("stop", *hosts.options)
+    result = run.result(DEGRADED)
+    assert result.lost_hosts == {victim}
+    assert all(row["fate"] == "delivered" or row["detail"] for row in result.packets)
+    heard_until = min(each["lost_ns"] for each in result.summary["takeovers"])
+    delivered = [row for row in result.packets if row["fate"] == "delivered"]
+    assert all(row["rough"] for row in delivered if heard_until <= row["sent_ns"] < back)
+    assert any(row["rough"] for row in delivered)
+    sound = [
+        row for row in delivered if row["due_ns"] < result.run_time(died) or row["sent_ns"] > back + 200 * MS
+    ]
+    assert not any(row["rough"] for row in sound) and sound[-1]["sent_ns"] > back
+
+
+@pytest.mark.faults
+def test_the_others_finish_when_the_fronts_host_dies(machines):
+    hosts = machines(3)
+    run, front = start_pings(hosts, "1 s")
+    hosts.kill([front])
+    stop_after(hosts, run, 2)
+    result = run.result(DEGRADED)
+    assert result.lost_hosts == {front}
+    assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
+
+
+@pytest.mark.faults
+@pytest.mark.parametrize("victim", ["h0", "h1"], ids=["with-the-front", "another"])
+def test_an_offline_run_outlives_a_host(machines, victim):
+    hosts = machines(3)
+    hosts.start()
+    settings = scenario(duration="24 h", background={"lead": "100 ms"}, **background_load())
+    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    hosts.skein.wait_for_run_time(run, 1, *hosts.options)
+    hosts.kill([victim])
+    stop_after(hosts, run, 3)
+    assert run.result(DEGRADED).lost_hosts == {victim}

@@ -184,7 +184,6 @@ USERS = {"from": "users", "to": "users", "model": "bulk"}
         (world(traffic=[USERS]), "users that back off"),
         (world(cells=[{"members": "london", "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"}]), "[[cells]]"),
         (world(routing={"controller": "true"}, background={"slack": "51 ms"}), "controller"),
-        (world(background={"slack": "20 ms", "lead": "1 s"}), "background.lead"),
         (world(background={"slack": "20 us"}), "too short"),
         (with_cuts(("1 s", "0*288")), "the first cut is at 0 s"),
         *(

@@ -51,6 +51,11 @@ void Membership::hear_goodbye(HostId peer) {
   if (doubt_) doubt_->kept_by |= only(peer);
 }
 
+void Membership::hear_of_reset(HostId peer, Nanos now) {
+  peers_[index_of(peer)].reset_at = now;
+  link_to(peer).hear_of_reset(now);
+}
+
 HostSet Membership::silent_for(Nanos length, Nanos now) const {
   HostSet silent = 0;
   for (const HostId peer : hosts_in(present_ & heard_)) {
@@ -64,12 +69,15 @@ Membership::Actions Membership::tick(Nanos now) {
   Actions actions{.silent = silent_for(timeout_.lost_after(), now)};
   Nanos oldest = now;
   for (const HostId peer : hosts_in(present_ & heard_ & ~actions.silent)) {
-    const Nanos heartbeat = peers_[index_of(peer)].heartbeat;
+    const Peer& known = peers_[index_of(peer)];
+    if (known.reset_at && known.closed_at && abs(*known.reset_at - *known.closed_at) < timeout_.probe_after())
+      actions.dead |= only(peer);
+    const Nanos heartbeat = known.heartbeat;
     if (stalls_.awake(heartbeat, now) >= timeout_.longest_blockage()) actions.blocked |= only(peer);
     oldest = std::min(oldest, heartbeat);
   }
   stalls_.forget_before(oldest);
-  remove(actions.silent | actions.blocked);
+  remove(actions.silent | actions.dead | actions.blocked);
   present_at_tick_ = present_ & heard_;
   warned_ = silent_for(timeout_.failing_after(), now);
   settle_doubt(actions.silent);

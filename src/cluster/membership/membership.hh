@@ -27,6 +27,7 @@ class Membership {
     std::vector<PeerCall> probes;
     std::vector<PeerCall> renewals;  // The streams to these should move to new sockets.
     HostSet silent = 0;              // To be cut.
+    HostSet dead = 0;                // To be cut: its process has ended.
     HostSet blocked = 0;             // To be cut: it answers probes, but its connection has not come back.
   };
 
@@ -40,6 +41,11 @@ class Membership {
   void note_life(HostId peer, Nanos time, Nanos now);
   void hear_renewal(PeerCall call, Nanos now) { link_to(call.peer).hear_renewal(call.way, now); }
   void hear_goodbye(HostId peer);
+  // A kernel resets those of a dead process's connections that have unread bytes, and closes the others. A
+  // firewall resets too, but closes none. So a peer is dead if a stream is reset just as the mute line, on
+  // which nothing is ever written, is closed.
+  void hear_of_reset(HostId peer, Nanos now);
+  void hear_mute_line_close(HostId peer, Nanos now) { peers_[index_of(peer)].closed_at = now; }
   // For peers that were cut for another reason.
   void remove(HostSet peers) { present_ &= ~peers; }
   LinkMender& link_to(HostId peer) { return peers_[index_of(peer)].link; }
@@ -65,6 +71,7 @@ class Membership {
     Nanos alive{};            // The same, or when a probe was last answered.
     bool has_warned = false;  // In its last heartbeat, that it is about to give this host up.
     HostSet in_touch = 0;     // As of that heartbeat.
+    std::optional<Nanos> reset_at{}, closed_at{};
   };
 
   // After a stall that outlasted the lease.

@@ -102,12 +102,13 @@ void HeartbeatHandler::pass_on_news() {
 
 void HeartbeatHandler::watch_streams(Nanos now) {
   for (const HostId peer : hosts_in(membership_.present())) {
+    if (spare_lines_.take_closing(peer)) membership_.hear_mute_line_close(peer, now);
     const bool is_stuck = peers_[index_of(peer)].has_stuck_stream = roster_.has_stuck_stream(peer);
     if (!is_stuck) continue;
     note_stuck_stream(peer, now);
     LinkMender& link = membership_.link_to(peer);
     if (link.is_relayed() && roster_.has_stranded_stream(peer)) link.hear_of_stranded_stream();
-    if (roster_.has_reset_stream(peer)) link.hear_of_reset(now);
+    if (roster_.has_reset_stream(peer)) membership_.hear_of_reset(peer, now);
   }
 }
 
@@ -120,8 +121,9 @@ void HeartbeatHandler::watch_peers(Nanos now) {
   const Membership::Actions actions = membership_.tick(now);
   const HostTimeout timeout = membership_.timeout();
   // A client takes a silent peer for one that may have gone on, and any other for dead once it is off.
-  for (const HostId peer : hosts_in(actions.silent))
-    if (roster_.has_reset_stream(peer)) roster_.cut(peer, "the connection was reset");
+  for (const HostId peer : hosts_in(actions.silent | actions.dead))
+    if (contains(actions.dead, peer) || roster_.has_reset_stream(peer))
+      roster_.cut(peer, "the connection was reset");
   if (actions.silent != 0)
     roster_.cut(actions.silent, fmt::format("silent for {:g} s", to_seconds(timeout.length)));
   if (actions.blocked != 0) {

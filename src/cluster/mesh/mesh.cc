@@ -30,7 +30,7 @@ constexpr Nanos kHandshakeWithin = 250ms;
 // would then take all its time, and none would be answered.
 constexpr Nanos kRelayedWithin = 2s;
 // In a greeting, in place of a stream. The run goes on without one that is slow to come.
-constexpr uint8_t kSpareLine = kStreamCount;
+constexpr uint8_t kSpareLine = kStreamCount, kMuteLine = kSpareLine + 1;
 constexpr Nanos kSpareLineWithin = 1s;
 
 // Until `done` or the deadline; returns `done`'s last answer.
@@ -78,9 +78,11 @@ class Mesh::State {
     roster.attach(peer, stream, std::move(connection));
   }
 
-  void attach_spare_line(HostId peer, std::shared_ptr<Connection> connection) {
+  void attach_spare_line(HostId peer, uint8_t line, std::shared_ptr<Connection> connection) {
     last_attached = after(0s);
-    heartbeats.spare_lines().attach(peer, std::move(connection));
+    SpareLines& lines = heartbeats.spare_lines();
+    line == kMuteLine ? lines.attach_mute(peer, std::move(connection))
+                      : lines.attach(peer, std::move(connection));
   }
 
   // Each host dials those before it in the list, and may have to probe the rest.
@@ -120,13 +122,14 @@ class Mesh::State {
         std::this_thread::sleep_for(kRedialAfter);
       }
     }
-    if (!spec_of(peer).is_loopback()) dial_spare_line(peer);
+    if (spec_of(peer).is_loopback()) return;
+    for (const uint8_t line : {kSpareLine, kMuteLine}) dial_spare_line(peer, line);
   }
 
-  void dial_spare_line(HostId peer) try {
-    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = kSpareLine};
+  void dial_spare_line(HostId peer, uint8_t line) try {
+    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = line};
     const HandshakeTurns::Turn turn{turns, spec_of(peer)};
-    attach_spare_line(peer, dial(credentials, spec_of(peer), greeting, after(kSpareLineWithin)));
+    attach_spare_line(peer, line, dial(credentials, spec_of(peer), greeting, after(kSpareLineWithin)));
   } catch (const WireError& error) {
     spdlog::debug("run {}: no spare line: {}", settings.run, error.what());
   }
@@ -142,7 +145,8 @@ class Mesh::State {
   }
 
   // A firewall's reset looks like a killed process's, and so does its answer to a new call. So a peer whose
-  // stream was reset has the whole timeout, unless that stream is sure never to move.
+  // stream was reset has the whole timeout, unless that stream is sure never to move. Loopback has no
+  // firewall.
   void probe(PeerCall call, Deadline deadline) {
     if (call.is_relayed()) return probe_by_relay(call);
     const bool is_reset = roster.has_reset_stream(call.peer);
@@ -150,6 +154,8 @@ class Mesh::State {
       if (!is_reset || may_renew(call.peer)) return probe_directly(call, deadline);
     } catch (const Refused&) {
       if (!is_reset) return;
+    } catch (const NobodyListens&) {
+      if (!is_reset || !spec_of(call.peer).is_loopback()) return;
     }
     roster.cut(call.peer, "the connection was reset");
   }
@@ -315,7 +321,8 @@ void Mesh::adopt(Caller& caller) {
   for (const HostId peer : state_->peers) {
     if (state_->name_of(peer) != caller.name() || greeting.run != state_->settings.run) continue;
     if (greeting.call == MeshCall::kProbe) return state_->answer_probe(peer, caller);
-    if (greeting.stream == kSpareLine) return state_->attach_spare_line(peer, caller.accept());
+    if (greeting.stream == kSpareLine || greeting.stream == kMuteLine)
+      return state_->attach_spare_line(peer, greeting.stream, caller.accept());
     const Stream stream{greeting.stream};
     if (greeting.call == MeshCall::kRenewal && greeting.stream < kStreamCount)
       return state_->answer_renewal(peer, stream, caller);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/transport/codec.hh"
+#include "cluster/transport/socket.hh"
 
 // A message has two times: one of its sender's, to be echoed, and an echo. An exchange is three messages.
 namespace skein {
@@ -20,6 +21,19 @@ void send_times(Connection& line, Nanos own, Nanos echo) {
 void SpareLines::attach(HostId peer, std::shared_ptr<Connection> connection) {
   const std::lock_guard lock{mutex_};
   lines_[index_of(peer)].swap(connection);
+}
+
+void SpareLines::attach_mute(HostId peer, std::shared_ptr<Connection> connection) {
+  const std::lock_guard lock{mutex_};
+  mute_lines_[index_of(peer)].swap(connection);
+}
+
+bool SpareLines::take_closing(HostId peer) {
+  const std::lock_guard lock{mutex_};
+  std::shared_ptr<Connection>& line = mute_lines_[index_of(peer)];
+  if (!line || !is_closed_by_peer(line->descriptor())) return false;
+  line.reset();
+  return true;
 }
 
 std::shared_ptr<Connection> SpareLines::line_to(HostId peer) const {

@@ -17,7 +17,7 @@ namespace skein {
 // own.
 class SpareLines {
  public:
-  explicit SpareLines(size_t hosts) : lines_(hosts) {}
+  explicit SpareLines(size_t hosts) : lines_(hosts), mute_lines_(hosts) {}
 
   void attach(HostId peer, std::shared_ptr<Connection> connection);
   void drop(HostId peer) { attach(peer, nullptr); }
@@ -27,11 +27,16 @@ class SpareLines {
   // For one thread. Answers the peer, and returns when the latest round trip that has ended began.
   std::optional<Nanos> serve(HostId peer, Nanos now);
 
+  // A second line, on which nothing is ever written. So it is closed, and not reset, when a process dies.
+  void attach_mute(HostId peer, std::shared_ptr<Connection> connection);
+  // True once, if the peer has closed it.
+  bool take_closing(HostId peer);
+
  private:
   std::shared_ptr<Connection> line_to(HostId peer) const;
 
   mutable BriefMutex mutex_;
-  std::vector<std::shared_ptr<Connection>> lines_;
+  std::vector<std::shared_ptr<Connection>> lines_, mute_lines_;
 };
 
 }  // namespace skein

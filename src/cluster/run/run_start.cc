@@ -103,11 +103,11 @@ void LocalWork::build() {
                    own.worker_speed / 1e6, plan_.forms.empty() ? "steps" : "hops");
     return peers_.exchange_powers(own);
   });
-  if (layout_->network.scenario().background.has_slack() &&
+  if (layout_->network.scenario().background.has_slack() && !layout_->placement.front &&
       (!plan_.offline || (plan_.replay && plan_.replay->packets > 0))) {
     throw InputError(
-        "background.slack parks only synthetic packets, and real ones would keep the hosts in step; run with "
-        "--offline and no --packets, or without slack");
+        "background.slack parks only synthetic packets, and real ones would keep the hosts in step; add "
+        "background.lead, or run with --offline and no --packets");
   }
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;

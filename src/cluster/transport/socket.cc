@@ -227,6 +227,11 @@ unsigned unanswered_tries(int socket) {
   return std::max<unsigned>(info.tcpi_retransmits, info.tcpi_probes > 1 ? info.tcpi_probes : 0);
 }
 
+bool is_closed_by_peer(int socket) {
+  pollfd state{socket, POLLRDHUP, 0};
+  return ::poll(&state, 1, 0) > 0 && state.revents == POLLRDHUP;
+}
+
 bool wait_for(int descriptor, short events, Deadline deadline) {
   pollfd wanted{descriptor, events, 0};
   return wait_for({&wanted, 1}, deadline);

@@ -37,6 +37,8 @@ std::optional<uint64_t> acknowledged_of_more(int socket);
 // How many times in a row the kernel has tried the other end again without an answer. A reader that is only
 // slow still answers, so this stays 0.
 unsigned unanswered_tries(int socket);
+// In the orderly way, and not by a reset.
+bool is_closed_by_peer(int socket);
 
 // Waits for poll's `events`, or for an error. False if the deadline passed first.
 bool wait_for(int descriptor, short events, Deadline deadline);

@@ -308,7 +308,9 @@ void Engine::finish() {
   if (kIsChecked) parts_->audit_packets();
 }
 
-RunTime Engine::workers_progress() const { return parts_->ledger.reported(); }
+RunTime Engine::workers_progress() const {
+  return std::max(parts_->ledger.reported(), parts_->feed_port ? parts_->feed_port->fed_until() : RunTime{});
+}
 
 RunTime Engine::progress() const {
   if (parts_->lead && !parts_->front) return parts_->lead->feed.read_until();

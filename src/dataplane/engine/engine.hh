@@ -54,7 +54,7 @@ class Engine {
 
   // The run time through which every worker has released everything. With a lead, that is the front's.
   RunTime progress() const;
-  // The same, but with a lead it is the background's.
+  // The same, but with a lead it is the background's, or another host's if that has fed the front further.
   RunTime workers_progress() const;
   // Whether every host that is not lost is known to have run the window that has `time`.
   bool have_all_passed(RunTime time) const;

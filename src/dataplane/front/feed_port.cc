@@ -122,7 +122,11 @@ bool FeedPort::read(HostId from, std::string_view letter) {
   RunTime time{};
   if (!take_values(letter, kind, time)) return false;
   if (!is_front()) return from == front_ && kind == Kind::kProgress && read_progress(time, letter);
-  if (kind == Kind::kPages) return read_pages(from, time, letter);
+  if (kind == Kind::kPages) {
+    if (!read_pages(from, time, letter)) return false;
+    fed_until_[index_of(from)].raise_to(time + Feed::kPageSpan);
+    return true;
+  }
   HostId lost{};
   if (kind != Kind::kHole || !take_values(letter, lost) || index_of(lost) >= peers_.size()) return false;
   lead_.holes.open(from, lost, time, lead_.feed.read_until());
@@ -178,7 +182,8 @@ void FeedPort::lose(HostId host) {
   Feed& feed = lead_.feed;
   Peer& front = peers_[index_of(front_)];
   if (is_front()) {
-    lead_.holes.open(self_, host, feed.written_until(), feed.read_until());
+    // Its pages stay blank even if the log takes this host down instead.
+    lead_.holes.open(host, host, feed.written_until(), feed.read_until());
   } else {
     const std::lock_guard lock{front.mutex};
     write_letter(front.unsent, Kind::kHole, feed.written_until(), [&] { append_values(front.unsent, host); });

@@ -29,6 +29,8 @@ class FeedPort final : public PeerPort {
   Nanos step() const { return step_; }
   // Call it before the background stops waiting for that peer.
   void lose(HostId host);
+  // The end of the last page that has come. A host that is lost may have been ahead of all the others.
+  RunTime fed_until() const { return fed_until_.most(); }
 
  private:
   enum class Kind : uint8_t { kPages, kHole, kProgress };
@@ -59,6 +61,7 @@ class FeedPort final : public PeerPort {
   const HostId self_, front_;
   const Nanos step_;
   std::deque<Peer> peers_;
+  Marks fed_until_{peers_.size(), RunTime{}};
   std::atomic<HostSet> lost_{0};
 };
 

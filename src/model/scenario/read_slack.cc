@@ -50,7 +50,6 @@ void check_slack(Reading& reading) {
   refuse_if(std::ranges::any_of(scenario.traffic, backs_off),
             "would lengthen the round trips of users that back off");
   refuse_if(!scenario.cells.empty(), "cannot park the packets of [[cells]]");
-  refuse_if(scenario.background.has_lead(), "needs several hosts, and background.lead runs on one");
   // Workers must see the slack further ahead, and would wait for an answer before its period had ended.
   refuse_if(scenario.control.has_controller() && scenario.background.slack > std::chrono::milliseconds{50},
             "of over 50 ms would park packets past a controller's new routes");

@@ -51,6 +51,15 @@ void Member::kill(bool silently) {
   for (const HostId peer : hosts_in(open_peers())) close_connections(peer);
 }
 
+void Member::kill_with_unread_bytes() {
+  if (!std::exchange(alive_, false)) return;
+  wires_.hold_relay(self_, simulation_.now() + 1h);
+  for (const HostId peer : hosts_in(open_peers())) {
+    send(kMessages, peer, [from = self_](Member& other) { other.reset_by_ |= only(from); });
+    send(kPackets, peer, [from = self_](Member& other) { other.hear_mute_line_close(from); });
+  }
+}
+
 void Member::pause(Nanos length) {
   if (is_awake()) look_at_fence();
   paused_until_ = std::max(paused_until_, simulation_.now() + length);
@@ -159,7 +168,9 @@ void Member::beat() {
   look_at_fence();
   const Nanos now = own_time();
   membership_.remove(lost_);
+  for (const HostId peer : hosts_in(reset_by_)) membership_.hear_of_reset(peer, now);
   const Membership::Actions actions = membership_.tick(now);
+  for (const HostId peer : hosts_in(actions.dead)) cut(peer, "the connection was reset");
   for (const HostId peer : hosts_in(actions.silent)) cut(peer, "silent");
   for (const HostId peer : hosts_in(actions.blocked)) cut(peer, "blocked");
   for (const PeerCall call : actions.probes) dial(call, 0, simulation_.now() + kProbePatience, false);

@@ -28,6 +28,11 @@ class Member final : public RunTransport {
 
   // Its connections close, unless the machine has lost power.
   void kill(bool silently);
+  // Its streams are reset, and only its mute lines close.
+  void kill_with_unread_bytes();
+  void hear_mute_line_close(HostId peer) { membership_.hear_mute_line_close(peer, own_time()); }
+  // By a firewall.
+  void hear_of_reset(HostId peer) { membership_.hear_of_reset(peer, own_time()); }
   void pause(Nanos length);
 
   HostId self() const { return self_; }
@@ -90,6 +95,7 @@ class Member final : public RunTransport {
   std::vector<std::pair<Nanos, Nanos>> pauses_;  // From when, and until when.
   std::vector<std::function<void()>> held_, held_in_doubt_;
 
+  HostSet reset_by_ = 0;
   Membership membership_;
   Lease lease_;
   Fence fence_{[this] { return lease_.at(own_time()); }};

@@ -9,17 +9,25 @@ using namespace std::chrono_literals;
 
 // Outages that follow each other more closely than this count as one.
 constexpr Nanos kBetweenFaults = 250ms;
+constexpr Nanos kNoticedWithin = 200ms;
 
 class RunWorld {
  public:
-  enum class Faults : uint8_t { kMixed, kShortPauses, kMixedWithAnyTimeout, kStallsOfAll, kOneBrokenLink };
+  enum class Faults : uint8_t {
+    kMixed,
+    kShortPauses,
+    kMixedWithAnyTimeout,
+    kStallsOfAll,
+    kOneBrokenLink,
+    kResets
+  };
 
   RunWorld(Simulation& simulation, Faults faults) : simulation_(simulation), wires_(simulation) {
     const size_t count = 2 + simulation.below(kMostRunHosts - 1);
     for (size_t host = 0; host < count; ++host) header_->hosts.push_back(fmt::format("h{}", host));
     header_->run = "run";
     header_->duration = simulation.between(1s, 9s);
-    if (faults > Faults::kShortPauses)
+    if (faults > Faults::kShortPauses && faults != Faults::kResets)
       header_->host_timeout = std::array<Nanos, 5>{200ms, 500ms, 2s, 7s, 20s}[simulation.below(5)];
     add_hosts();
     plan(faults);
@@ -48,6 +56,7 @@ class RunWorld {
 
   void plan(Faults faults) {
     if (faults == Faults::kShortPauses) return plan_short_pauses();
+    if (faults == Faults::kResets) return plan_resets();
     if (faults == Faults::kStallsOfAll) return plan_stalls_of_all();
     faults == Faults::kOneBrokenLink ? plan_broken_link() : plan_faults();
   }
@@ -164,6 +173,26 @@ class RunWorld {
       simulation_.after(time + simulation_.between(1s, 3s), [this] { crash(); });
   }
 
+  // A mute line was given up as it was dialled, and a firewall later resets that link. Then a host is killed.
+  void plan_resets() {
+    Member &victim = any_host(), &witness = *hosts_[(index_of(victim.self()) + 1) % hosts_.size()];
+    simulation_.after(simulation_.between(0ms, 300ms), [&] { witness.hear_mute_line_close(victim.self()); });
+    const Nanos time = simulation_.between(1s, 1s + header_->duration / 4);
+    simulation_.after(time, [&] { witness.hear_of_reset(victim.self()); });
+    simulation_.after(time + simulation_.between(0s, header_->duration / 2), [&, this] {
+      if (victim.life().state() != RunState::kRunning) return;
+      simulation_.note("h{} dies with unread bytes", index_of(victim.self()));
+      checker_.note_long_fault(true);
+      isolate(victim, true);
+      victim.kill_with_unread_bytes();
+      simulation_.after(kNoticedWithin, [&, this] {
+        simulation_.require(contains(witness.lost(), victim.self()),
+                            "a killed process was not noticed at once");
+        simulation_.count("deaths that only a mute line told of");
+      });
+    });
+  }
+
   void strike() {
     const Nanos length = simulation_.chance(0.2) ? simulation_.between(timeout(), surely_fatal())
                                                  : simulation_.between(surely_fatal(), timeout() + 10s);
@@ -267,6 +296,7 @@ const World kPauses{"pauses", play_run<RunWorld::Faults::kShortPauses>};
 const World kTimeouts{"timeouts", play_run<RunWorld::Faults::kMixedWithAnyTimeout>};
 const World kStalls{"stalls", play_run<RunWorld::Faults::kStallsOfAll>};
 const World kLinks{"links", play_run<RunWorld::Faults::kOneBrokenLink>};
+const World kResets{"resets", play_run<RunWorld::Faults::kResets>};
 
 }  // namespace
 }  // namespace skein::sim

@@ -80,9 +80,9 @@ class Machines:
         return name in self.hosts and self.hosts[name].status is None
 
     def streams(self, dialer, answerer):
-        """The dialer's ports of a run's four streams, and then of its spare line."""
+        """The dialer's ports of a run's four streams, and then of its spare and mute lines."""
         between = self.network.ports_between
-        return wait_until(lambda: len(ports := between(dialer, answerer)) == 5 and ports, "the streams")
+        return wait_until(lambda: len(ports := between(dialer, answerer)) == 6 and ports, "the streams")
 
     def signal(self, names, number):
         """Only the host's own process: its applications go on as long as they can."""

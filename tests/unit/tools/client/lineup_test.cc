@@ -37,6 +37,29 @@ Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std
       [&](const HostSpec& host) { return host.name == named; }, all_work);
 }
 
+// For each host: F for the front, R for the front on a host that rests, or a dot.
+std::string roles_with_lead(const std::vector<Pace::Host>& paces, const std::string& asked_for = "") {
+  Showing showing{
+      .reports = std::vector<Rehearsed>(paces.size(), {.effort = {.span = Nanos{1}}, .cores = {0, 1}}),
+      .pace = {.hosts = paces, .drift = 0.5}};
+  for (char name = 'a'; showing.hosts.size() < paces.size(); ++name)
+    showing.hosts.push_back({.name = {name}});
+  Scenario scenario;
+  scenario.endpoints.emplace_back().host = asked_for;
+  const Lineup lineup = choose_lineup_for_lead(showing, scenario);
+  EXPECT_TRUE(lineup.is_exact && lineup.hosts.size() == paces.size());
+  std::string roles;
+  for (const HostForm& form : lineup.forms) roles += form.rests ? 'R' : form.has_front ? 'F' : '.';
+  return roles;
+}
+
+TEST(Lineup, GivesTheFrontTheQuietestHostAndSparesItIfThereAreEnough) {
+  const Pace::Host stalling{.stalled = 0.2}, robbed{.stolen_cores = 0.3}, quiet{.stalled = 0.1};
+  EXPECT_EQ(roles_with_lead({stalling, robbed, quiet}), "..F");
+  EXPECT_EQ(roles_with_lead({stalling, quiet, robbed, stalling}), ".R..");
+  EXPECT_EQ(roles_with_lead({stalling, quiet, robbed, stalling}, "d"), "...R");
+}
+
 TEST(Lineup, TakesOneRehearsalIfAllIsWell) {
   const Lineup lineup = lineup_by({{"abc", {}}});
   EXPECT_TRUE(lineup.is_exact);
