@@ -107,7 +107,7 @@ struct Engine::Parts {
     if (lead && setup.has_front()) front = std::make_unique<Front>(given, shared);
     if (lead && border) feed_port.emplace(given, *lead, *border);
     if (front) meter_waits(fronts_meter, *front, &lead->feed);
-    if (!front || border) meter_waits(workers_meter, *this, nullptr);
+    if (!front || border) meter_waits(workers_meter, *this, lead ? &lead->feed : nullptr);
   }
 
   void meter_waits(std::optional<WaitMeter>& meter, const auto& stage, const Feed* feed) {
