@@ -129,6 +129,43 @@ Shortening it would change the timing of fault tests, and need a switch in the p
 **A starved seed wastes its share.** Twelve of the oracle's tests on four cores took 21 to 28 s of processor time, and 49 s behind busy processes of higher priority.
 Threads that wait for a starved one go on polling. That would eat into any gain from running seeds beside the system tests.
 
+## A third try
+
+A cold run on 32 idle cores took 1,764 s.
+
+| stage | seconds | what bounds it |
+|---|---|---|
+| Builds, lint, unit tests and seeds | About 930 | Processor time, by the figures above |
+| System tests | 559 | Their leases. They used 8,721 s of processor time, or half of the machine |
+| Tests that need idle cores | 220 | Their leases make 105 s. Two of them own the whole machine |
+| The demo and the open bugs | About 30 | |
+
+**The aim of 900 s is missed again.** Two changes should save about two minutes. That is an estimate from the pieces below, which were measured at a load of 60 to 160. No whole run was made.
+
+**Clang builds for ASan too.** Its whole build took 64 processor minutes, against over 127 for GCC's in the second try. Unit by unit, in seconds of processor time:
+
+| unit | GCC `-O1` | Clang `-O1` | GCC `-O0` | its tests take, in the same order |
+|---|---|---|---|---|
+| `scenario_test` | 261 | 115 | 104 | 30, 31, 57 |
+| `topology_test` | 105 | 49 | 50 | 8, 8, 10 |
+| `routing_test` | 86 | 47 | 45 | 37, 28, 79 |
+| `orbit_test` | 69 | 38 | 32 | 14, 9, 16 |
+| The library `base` | 84 | 55 | | |
+
+Every unit test was run under it, and the first seed of each seeded test, and the run on two hosts. It has GCC's checks, and two more that are turned off. One of those, `float-cast-overflow`, stops in `Waits::while_behind` when a mutated record has a wait of 292 years. That is not mended.
+
+**`DenseOracle` sees Clang's TSan,** and runs only the best instruction set there, as it meant to. The other two builds still compare every set. Its gain was not measured again.
+
+| not taken | measured | why not |
+|---|---|---|
+| `-O0` for the tests' own code under ASan | As above | It builds no sooner than Clang, and tests take up to twice as long |
+| Sleeps of 250 µs in place of 20 for seeds that wait | Plain: 52 s became 41, in twice the wall time. TSan: 117 s became 111, and 120 with 1 ms | **Wrong guess:** that polling is a large part of TSan's seeds. A first sample of six starved plain tests had gone from 15 s to 8.5 |
+| Shorter runs in QEMU | Its 261 s are one boot and four scripts on a slowed clock. They own four cores, so they are 33 s of CI | A run that ends with its receiver would not show a datagram too many |
+| A shorter queue in `test_slow_disk` | 14 s of CI | It is a fault test's load |
+| Seeds beside the system tests | At a load of 75, five of six fault runs on five hosts were over 0.7 s late, and three failed | CI must be sure before it is quick |
+
+**What stands in the way.** The stages after the first take 800 s, and cannot share the machine. So 900 s needs the first stage on a second machine, or far fewer seeds under TSan. A profile of two of those seeds is flat: over half is TSan's checks of single reads and writes.
+
 ## The quick tests on two cores
 
 On two cores that other work shared, with no cache, the build took 14.5 minutes, the unit tests 1.8 and the first seeds 3.4. The quick system tests had done 55% in 4.7 minutes when the run was stopped. That points to about 29 minutes in all, and a whole run on two idle cores is still to be timed.
