@@ -164,7 +164,7 @@ Every unit test was run under it, and the first seed of each seeded test, and th
 | A shorter queue in `test_slow_disk` | 14 s of CI | It is a fault test's load |
 | Seeds beside the system tests | At a load of 75, five of six fault runs on five hosts were over 0.7 s late, and three failed | CI must be sure before it is quick |
 
-**What stands in the way.** The stages after the first take 800 s, and cannot share the machine. So 900 s needs the first stage on a second machine, or far fewer seeds under TSan. A profile of two of those seeds is flat: over half is TSan's checks of single reads and writes.
+**What stands in the way.** The stages after the first take 800 s, and cannot share the machine. So 900 s needs the first stage on a second machine, or far fewer seeds under TSan. A profile of two of those seeds is flat: over two fifths is TSan's checks of single reads and writes.
 
 ## The quick tests on two cores
 
