@@ -43,9 +43,13 @@ One queue, with packets of 2 µs, a sample of 0.025 and a queue of 20 ms. Each c
 | Poisson, 30% | 0.20; 0.24 | 0.71; 0.84 | 1.19; 1.45 | 0.2; 0.3 | 0.2; 0.7 |
 | Bursts of 20, 1% | 0.25; 0.29 | 1.05; 1.08 | 1.65; 1.83 | 9.2; 48 | 37; 53 |
 
-The wait's estimate is good. The loss's is mostly too large, by up to 15 times, which fails some runs that were right. It misses one thing. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
+The wait's estimate is good. The loss's is mostly too large, by up to 15 times, which fails some runs that were right.
+For paced flows that failed Halyard's download, with 2.0 points where the error was 0.7. Pacing can spare no more drops than there were, so a negative sum S now counts as 1 / (1/S + 1/drops). The row of 10% is then 1.4 and 2.9.
 
-Halyard at 0.05 and 0.083, with a table of packets, stays `valid`: its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.23 ms and 0.3 points.
+It misses one thing. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
+
+Halyard at 0.05 and 0.083, with a table of packets, stays `valid`: its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.25 ms and 0.56 points.
+My first version counted a pair's packets at their first router, by their hops, and found none from servers. So it judged no download, and I took Halyard's silence for a pass. Mainsail's table showed it. A pair's packets are now those of `packets.csv`.
 
 An estimate starts afresh when a satellite changes host. No fate depends on it.
 

@@ -24,9 +24,10 @@ struct LumpError {
   };
 
   Subject subject;
-  uint64_t packets = 0;  // That came to their first router. The sampled ones are not counted.
+  uint64_t packets = 0;  // Only for an entry: those that came to their first router.
   Nanos wait{0};
-  int64_t millionths_lost = 0;  // Of a packet: how many more the whole load would lose.
+  uint64_t drops = 0;
+  int64_t undue_drops = 0, by_spacing = 0;  // Sums of LumpNoise::Error's, in millionths of a packet.
 };
 
 // Sums of those.
@@ -35,8 +36,8 @@ struct LumpErrors {
 
   void add(const LumpError& more) {
     LumpError& sum = by_subject[more.subject];
-    sum = {more.subject, sum.packets + more.packets, sum.wait + more.wait,
-           sum.millionths_lost + more.millionths_lost};
+    sum = {more.subject,           sum.packets + more.packets,         sum.wait + more.wait,
+           sum.drops + more.drops, sum.undue_drops + more.undue_drops, sum.by_spacing + more.by_spacing};
   }
 };
 

@@ -54,6 +54,9 @@ def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, si
     probes_own = 8 * 40 / RATE
     result = send(skein, settings, probes(60), expect=(VALID, LATE))
     assert mean_wait_s(result) - probes_own == pytest.approx(expected, rel=0.15)
+    (estimate,) = [each for each in result.summary["lumps"] if each["of"] == "v > a"]
+    assert estimate["packets"] == len(result.packets)
+    assert estimate["wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.35)
 
     (path,) = [
         p

@@ -7,6 +7,7 @@ import pytest
 from support.offline import MS, Packet, send, stream
 from support.program import LATE
 from test_background_limits import LINK, ring
+from test_sample import busy_satellite
 
 FAST = {"duration": "3 s", "isl": {"rate": "1 Gbit/s"}}
 BURSTS = [Packet(at + 10_000 * n, "e0", "e5") for at in range(0, 3000 * MS, 20 * MS) for n in range(20)]
@@ -87,6 +88,16 @@ def test_users_that_back_off_are_judged_like_real_packets(skein):
     result = skein.run(beside_users(90, {"model": "bulk"}), "--offline", expect=LATE)
     found = estimate(result, "traffic.1")
     assert found["wait_ns"] > MS / 2 or found["loss"] > 0.01
+
+
+@pytest.mark.parametrize("ends", [["v", "a"], ["a", "v"]])
+def test_each_packet_of_an_entry_that_runs_whole_is_counted_once(skein, ends):
+    settings = busy_satellite(0.5, sample=0.05)
+    alone = skein.run(settings, "--offline").summary["synthetic"]["offered"]
+    settings["traffic"] += [{"along": ends, "busy": "5 %"}]
+    result = skein.run(settings, "--offline")
+    whole = result.summary["synthetic"]["offered"] - alone
+    assert estimate(result, "traffic.1")["packets"] == pytest.approx(whole, rel=0.01)
 
 
 def test_a_partial_sample_gives_no_share_lost(skein):

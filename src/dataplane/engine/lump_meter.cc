@@ -12,8 +12,7 @@ void LumpMeter::adopt(const Epoch& epoch) {
 }
 
 void LumpMeter::record() {
-  if (of_lumps_.wait != Nanos{0} || of_lumps_.millionths_lost != 0)
-    setup_.recorder.write(std::exchange(of_lumps_, {}));
+  if (of_lumps_.wait != Nanos{0} || of_lumps_.drops != 0) setup_.recorder.write(std::exchange(of_lumps_, {}));
   for (auto& [subject, sums] : of_whole_) {
     sums.subject = subject;
     setup_.recorder.write(sums);
@@ -28,18 +27,16 @@ LumpError& LumpMeter::sums_of_whole(const Packet& packet) {
   return of_whole_[{entry.from, entry.to}];
 }
 
-// A terminal's uplink counts as a hop.
+// The link from a terminal or a server counts as a hop.
 bool LumpMeter::is_at_first_router(const Packet& packet) const {
   if (packet.course.hops() != 1) return packet.course.hops() == 0;
-  const NodeId from = packet.is_real() ? pools_.real[packet.buffer()].entry.from
-                                       : setup_.demand.flow(pools_.buffers[packet.buffer()].flow).from;
-  return !setup_.network.is_router(from) && !setup_.network.is_server(from);
+  return !setup_.network.is_router(setup_.demand.flow(pools_.buffers[packet.buffer()].flow).from);
 }
 
 void LumpMeter::at_router(const Packet& packet, const LumpNoise::Arrival& arrival) {
   if (ignores(packet, arrival)) return;
   const NodeId router = packet.course.node();
-  if (is_whole(packet) && is_at_first_router(packet)) ++sums_of_whole(packet).packets;
+  if (!packet.is_real() && is_whole(packet) && is_at_first_router(packet)) ++sums_of_whole(packet).packets;
   if (setup_.network.is_satellite(router)) add(packet, arrival, store_.satellites[index_of(router)]);
 }
 
@@ -60,10 +57,12 @@ void LumpMeter::at_link(const Packet& packet, uint32_t link, const LumpNoise::Ar
 // Each term is rounded, so that a sum does not depend on who makes it.
 void LumpMeter::add(const Packet& packet, const LumpNoise::Arrival& arrival, LumpNoise& noise) {
   const LumpNoise::Error error = noise.meet(arrival);
-  if (error.wait_ticks == 0 && error.loss == 0) return;
+  if (error.wait_ticks == 0 && error.by_spacing == 0 && !arrival.is_dropped()) return;
   LumpError& sums = is_whole(packet) ? sums_of_whole(packet) : of_lumps_;
   sums.wait += std::chrono::duration_cast<Nanos>(Ticks{static_cast<int64_t>(error.wait_ticks)});
-  sums.millionths_lost += static_cast<int64_t>(1e6 * error.loss);
+  sums.drops += arrival.is_dropped() ? 1 : 0;
+  sums.undue_drops += static_cast<int64_t>(1e6 * error.undue_drop);
+  sums.by_spacing += static_cast<int64_t>(1e6 * error.by_spacing);
 }
 
 }  // namespace skein

@@ -38,7 +38,7 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
     packet_squares_ += work * (work - others);
     lump_squares_ += work * work;
   } else if (has_been_full_ && lumps_work_ > 0) {
-    error.loss = share_of_lumps * loss_by_spacing(packet);
+    error.by_spacing = share_of_lumps * loss_by_spacing(packet);
   }
 
   if (!packet.is_dropped()) {
@@ -47,7 +47,7 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
     return error;
   }
   if (!std::exchange(has_been_full_, true)) undue_drops_ = share_of_lumps * distance;
-  error.loss -= std::clamp(undue_drops_ / work, 0.0, 1.0);
+  error.undue_drop = std::clamp(undue_drops_ / work, 0.0, 1.0);
   undue_drops_ -= work;
   variance_ = of_last_lump_;
   return error;

@@ -22,7 +22,9 @@ class LumpNoise {
   };
   struct Error {
     double wait_ticks = 0;
-    double loss = 0;  // How much likelier the whole load would be to drop it. Only sums of it mean much.
+    double undue_drop = 0;  // From 0 to 1: the whole load would not yet have filled the queue.
+    // How much likelier the whole load would be to drop it, for its spacing. Only sums of it mean much.
+    double by_spacing = 0;
   };
 
   // It must be shown every packet, in order, but for lumps that find the bucket idle.

@@ -112,7 +112,7 @@ void count(Window& window, const RunHeader& header, const Ending& packet, const 
   if (packet.slip > Nanos{0}) ++tally.slipped;
   if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to)) {
     window.pairs.at({packet.entry.from, packet.entry.to}).add(packet, late);
-    if (header.background.has_lead())
+    if (!header.background.is_exact())
       window.rough.at({packet.entry.from, packet.entry.to}) += {packet.is_rough ? 1U : 0U, 1};
   }
   if (packet.fate != Fate::kDelivered) {

@@ -34,7 +34,7 @@ struct PacketTally {
   Nanos error_p99{0}, worst_error{0};
   PacketNoteTally notes;
   std::map<NodePair, LateShare> pairs;               // Of endpoints.
-  std::map<NodePair, RoughShare> rough;              // Likewise, under a lead.
+  std::map<NodePair, RoughShare> rough;              // Likewise, unless the background is exact.
   std::vector<std::optional<PacketId>> last_packet;  // That each endpoint sent.
   std::optional<Agreements> proof;                   // Against the replay that format 2 could keep.
 };

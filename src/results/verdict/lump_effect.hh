@@ -8,6 +8,8 @@
 
 namespace skein {
 
+struct Evidence;
+
 // How far a sample's lumps have moved one set of packets' figures, by the engine's estimate.
 struct LumpEffect {
   std::string name;  // Such as "london > paris", "traffic.2" or "sampled".
@@ -20,7 +22,7 @@ struct LumpEffect {
 };
 
 // Worst first.
-std::vector<LumpEffect> lump_effects(const RunHeader& header, const LumpErrors& errors,
+std::vector<LumpEffect> lump_effects(const RunHeader& header, const Evidence& evidence,
                                      uint64_t synthetic_packets);
 
 }  // namespace skein

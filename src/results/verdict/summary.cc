@@ -315,7 +315,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   list_apps(summary, header, hosts);
   settle_counts(summary.totals, evidence);
   if (evidence != nullptr)
-    summary.lump_effects = lump_effects(header, evidence->lump_errors, summary.totals.synthetic.offered);
+    summary.lump_effects = lump_effects(header, *evidence, summary.totals.synthetic.offered);
   summary.mean_delay_ns = mean_delay_ns(summary.totals);
   // Format 1 did not record all that it did out of order in real time.
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
