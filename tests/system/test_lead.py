@@ -63,6 +63,15 @@ def test_a_short_queue_drops_packets_at_a_moderate_load(skein):
     assert figures(run(skein, settings, packets, listed(ring)), "e0")[1] == pytest.approx(loss, abs=1)
 
 
+def test_bursts_wait_for_themselves_at_a_cold_link_as_in_the_exact_model(skein):
+    settings = ring_settings(RINGS["one"], 30, size="64 B")
+    packets = [(start + 12_000 * k, "e0", "e5", 1500) for start in SPAN[:: 50 * MS] for k in range(10)]
+    wait, _ = figures(run(skein, settings, packets, {}), "e0")
+    ahead = run(skein, settings, packets, LEAD)
+    assert wait > 0.5 and figures(ahead, "e0")[0] == pytest.approx(wait, abs=0.02)
+    assert ahead.summary["real"]["rough"] == 0
+
+
 def test_a_queue_that_an_unlisted_pair_fills_is_rough_until_the_pair_is_learnt(skein):
     ring = RINGS["one"]
     result = run(skein, ring_settings(ring, 45), ring_packets(ring, 60, SPAN, seed=1), LEAD, expect=LATE)

@@ -168,7 +168,7 @@ void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
-  if (const RealPacket* const real = in_front(packet)) my_.desk->learn(real->entry, reached);
+  if (RealPacket* const real = in_front(packet)) my_.desk->before_router(*real, node, reached);
   if (ends_here(packet, reached)) return std::nullopt;
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
@@ -270,6 +270,7 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
                           std::optional<Nanos> waited) {
   const Lump lump = my_.fates.lump_of(packet, reached);
+  if (in_front(packet) != nullptr) my_.desk->before_link(link, enters);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
   const Buckets::Outcome booking =
       watch_ ? watch_->pass_link(link, reached, enters, lump, entry_of(packet), waited.value_or(Nanos{0}))

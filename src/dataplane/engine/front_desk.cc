@@ -1,23 +1,32 @@
 #include "dataplane/engine/front_desk.hh"
 
 namespace skein {
-namespace {
-
-// The background leaves real packets only the share of a cold bucket that it does not use itself.
-void yield_to_background(TickTime& busy_until, const Limiter& limiter, double load, uint32_t bytes) {
-  constexpr double kMostLoad = 0.95;
-  load = std::min(load, kMostLoad);
-  busy_until += limiter.time_for(bytes * load / (1 - load));
-}
-
-}  // namespace
 
 void FrontDesk::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   const HotSet& hot = my_.lead.plan.of(epoch);
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
-  std::erase_if(backlogged_, [&](const auto& bucket) { return bucket.second <= epoch.start; });
+  if (epoch.start == epoch.slot->start) renumber_links(*epoch.slot);
+}
+
+// One that has no backlog has nothing to remember.
+void FrontDesk::renumber_links(const Slot& slot) {
+  std::vector<std::pair<uint32_t, ColdBucket>> kept;
+  for (const auto& [link, ends] : std::exchange(used_links_, {})) {
+    const ColdBucket cold = std::exchange(cold_links_[link], {});
+    if (!cold.matters_at(slot.start)) continue;
+    if (const uint32_t now = slot.find_link(ends.first, ends.second); now != kNoSuchLink)
+      kept.emplace_back(now, cold);
+  }
+  cold_links_.resize(std::max(cold_links_.size(), slot.links.size()));
+  for (const auto& [link, cold] : kept) cold_link(link) = cold;
+}
+
+ColdBucket& FrontDesk::cold_link(uint32_t link) {
+  const Link& ends = epoch_->slot->links[link];
+  if (cold_links_[link].is_new()) used_links_.push_back({link, {ends.from, ends.to}});
+  return cold_links_[link];
 }
 
 // A page lies within one epoch, so its packets' columns hold.
@@ -58,12 +67,26 @@ void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
   own = std::max(own, busy_until);
-  backlogged_[{from, to}] = now + kSummaryEvery;
+  (from == to ? cold_satellites_[index_of(from)] : cold_link(link)).note_summary(now);
 }
 
-bool FrontDesk::is_rough(Ends bucket, TickTime came, Ticks wait) const {
-  const auto found = backlogged_.find(bucket);
-  return wait > kNoticeableWait || (found != backlogged_.end() && came < found->second);
+void FrontDesk::before_router(RealPacket& packet, NodeId router, RunTime reached) {
+  const Entry& entry = packet.entry;
+  if (!std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
+      entry.from != entry.to) {
+    if (const std::optional<PairRate> seen = pairs_.count({entry.from, entry.to}, entry.bytes, reached))
+      sightings_.push_back({reached, *seen});
+  }
+  const uint32_t number = index_of(router);
+  if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
+  TickTime& busy_until = my_.buckets.routers()[number].busy_until;
+  busy_until = std::max(busy_until, cold_satellites_[number].busy_at(reached, hot_->satellite_loads[number]));
+}
+
+void FrontDesk::before_link(uint32_t link, TickTime enters) {
+  if (hot_->links[link] != 0) return;
+  TickTime& busy_until = my_.buckets.link(link).queue.busy_until;
+  busy_until = std::max(busy_until, cold_links_[link].busy_at(enters, hot_->link_loads[link]));
 }
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
@@ -71,17 +94,14 @@ void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached,
   packet.is_rough |= my_.lead.holes.has(reached);
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
-  packet.is_rough |= is_rough({router, router}, reached, wait);
-  yield_to_background(my_.buckets.routers()[number].busy_until, epoch_->satellite_limiter(router),
-                      hot_->satellite_loads[number], packet.entry.bytes);
+  packet.is_rough |= cold_satellites_[number].pass(epoch_->satellite_limiter(router), packet.entry.bytes,
+                                                   reached, wait, my_.buckets.routers()[number].busy_until);
 }
 
 void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, Ticks wait) {
   if (hot_->links[link] != 0) return;
-  const Link& ends = epoch_->slot->links[link];
-  packet.is_rough |= is_rough({ends.from, ends.to}, enters, wait);
-  yield_to_background(my_.buckets.link(link).queue.busy_until, epoch_->link_limiter(link),
-                      hot_->link_loads[link], packet.entry.bytes);
+  packet.is_rough |= cold_link(link).pass(epoch_->link_limiter(link), packet.entry.bytes, enters, wait,
+                                          my_.buckets.link_busy_until(link));
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
@@ -91,12 +111,6 @@ void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {
     packet.is_rough |= hot_->links[link] == 0;
   }
-}
-
-void FrontDesk::learn(const Entry& entry, RunTime reached) {
-  if (my_.network.is_router(entry.from) || entry.from == entry.to) return;
-  if (seen_pairs_.insert(uint64_t{index_of(entry.from)} << 32 | index_of(entry.to)).second)
-    sightings_.push_back({reached, {entry.from, entry.to}});
 }
 
 }  // namespace skein

@@ -1,13 +1,15 @@
 #pragma once
 
-#include <map>
-#include <unordered_set>
+#include <utility>
+#include <vector>
 
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
+#include "dataplane/front/cold_bucket.hh"
 #include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
+#include "dataplane/front/pair_meter.hh"
 
 namespace skein {
 
@@ -34,8 +36,9 @@ class FrontDesk {
   // Ends the copies that have no hop left. Returns the other packets, in their order.
   std::span<Packet> end_spent_copies(std::span<Packet> due);
 
-  // For a real packet that reaches a router then.
-  void learn(const Entry& entry, RunTime reached);
+  // For a real packet that is about to meet a router's own bucket, or a link's.
+  void before_router(RealPacket& packet, NodeId router, RunTime reached);
+  void before_link(uint32_t link, TickTime enters);
   // For one that has just been charged to its router's own bucket, or to a link's, where it waits so long.
   void after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait);
   void after_link(RealPacket& packet, uint32_t link, TickTime enters, Ticks wait);
@@ -48,14 +51,16 @@ class FrontDesk {
   using Ends = std::pair<NodeId, NodeId>;
 
   void take(const BucketSummary& summary, RunTime now);
-  bool is_rough(Ends bucket, TickTime came, Ticks wait) const;
+  ColdBucket& cold_link(uint32_t link);
+  void renumber_links(const Slot& slot);
 
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const HotBuckets* hot_ = nullptr;
   HopBudget budget_{my_.network.scenario().background};
-  std::map<Ends, RunTime> backlogged_;  // Until the next summary is due.
-  std::unordered_set<uint64_t> seen_pairs_;
+  std::vector<ColdBucket> cold_satellites_ = std::vector<ColdBucket>(my_.network.satellites()), cold_links_;
+  std::vector<std::pair<uint32_t, Ends>> used_links_;  // Of those, in this slot.
+  PairMeter pairs_;
   HotPlan::Sightings sightings_;  // That the plan has yet to get.
 };
 

@@ -40,7 +40,10 @@ RunTime WaitMeter::turn(RunTime now) {
   if (feed_ != nullptr && !setup_.is_offline() && !setup_.clock->is_skipping()) {
     // A front that is behind holds the background back, and that uses up no lead.
     const RunTime fed = feed_->written_until();
-    present_.lead_left = std::min(present_.lead_left, fed - (fed > progress ? progress : now));
+    if (lag <= kLateAfter) own_lag_ = Nanos{0};
+    if (2 * (fed - progress) > setup_.network.scenario().background.lead) own_lag_ = std::max(own_lag_, lag);
+    present_.lead_left = std::min(present_.lead_left,
+                                  fed > progress ? fed - progress : std::min(fed - now + own_lag_, Nanos{0}));
   }
   if (lag > kLateAfter) present_.behind += span;
   auto fault = EffortMeter::Fault::kNotOwn;

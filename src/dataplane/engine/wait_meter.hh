@@ -44,6 +44,7 @@ class WaitMeter final : public Task {
   const EngineSetup& setup_;
   const Watermarks& watermarks_;
   const Feed* feed_;
+  Nanos own_lag_{0};  // A front's greatest with plenty to read, since it last kept time.
   EpochCursor cursor_;
   std::vector<const SchedulerThread*> threads_;
   std::vector<Nanos> busy_before_, blocked_before_;

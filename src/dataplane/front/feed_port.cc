@@ -1,6 +1,7 @@
 #include "dataplane/front/feed_port.hh"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <thread>
 
@@ -88,8 +89,8 @@ void FeedPort::write_pages(Peer& peer) {
 void FeedPort::write_progress(Peer& peer) {
   const RunTime read = peer.told_of = lead_.feed.read_until();
   write_letter(peer.unsent, Kind::kProgress, read, [&] {
-    for (const auto& [time, pair] : lead_.plan.sightings_from(peer.sightings_told)) {
-      append_values(peer.unsent, time, pair);
+    for (const auto& [time, seen] : lead_.plan.sightings_from(peer.sightings_told)) {
+      append_values(peer.unsent, time, seen.pair, seen.bps);
       ++peer.sightings_told;
     }
   });
@@ -151,8 +152,9 @@ bool FeedPort::read_progress(RunTime time, std::string_view sightings) {
   const Network& network = setup_.network;
   HotPlan::Sightings news;
   while (!sightings.empty()) {
-    auto& [seen, pair] = news.emplace_back();
-    if (!take_values(sightings, seen, pair) ||
+    HotPlan::Sighting& one = news.emplace_back();
+    auto& [pair, bps] = one.seen;
+    if (!take_values(sightings, one.time, pair, bps) || !std::isfinite(bps) ||
         std::max(network.terminal_of(pair.from), network.terminal_of(pair.to)) >= network.endpoints())
       return false;
   }

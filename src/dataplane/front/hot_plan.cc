@@ -55,18 +55,18 @@ HotPlan::Sightings HotPlan::sightings_from(size_t first) {
 }
 
 void HotPlan::choose(const Epoch& epoch) {
+  std::vector<PairRate> learnt;
   {
     const std::lock_guard lock{learning_};
-    std::ranges::sort(sightings_);
-    const auto later =
-        std::ranges::lower_bound(sightings_, learnt_by(epoch.start), {}, &Sightings::value_type::first);
-    for (const auto& [time, pair] : std::span{sightings_.begin(), later})
-      learnt_.insert(learnt_.end(), {pair, {pair.to, pair.from}});
-    sightings_.erase(sightings_.begin(), later);
+    const auto counts = [&](const Sighting& one) { return one.time < learnt_by(epoch.start); };
+    for (const Sighting& one : sightings_) {
+      if (counts(one)) learnt.push_back(one.seen);
+    }
+    std::erase_if(sightings_, counts);
   }
   const size_t number = index_of(epoch.id);
   std::shared_ptr<const HotSet> set = ring_[(number + ring_.size() - 1) % ring_.size()];
-  if (std::shared_ptr<const HotBuckets> buckets = chooser_.choose(epoch, learnt_);
+  if (std::shared_ptr<const HotBuckets> buckets = chooser_.choose(epoch, learnt);
       !set || set->buckets != buckets || epoch.start == epoch.slot->start) {
     std::vector<uint8_t> routers = buckets->satellites;
     routers.resize(network_.routers());

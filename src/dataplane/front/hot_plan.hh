@@ -17,12 +17,16 @@ struct HotSet {
   std::vector<uint8_t> routers;  // 1 for each whose own bucket, or one of whose links, is hot.
 };
 
-// Chooses each epoch's hot buckets once, for the background and then the front. A pair that the front learns
-// of counts from a fixed time after its first packet, so no choice depends on how fast either has run.
+// Chooses each epoch's hot buckets once, for the background and then the front. What the front learns of a
+// pair counts from a fixed time after its packet, so no choice depends on how fast either has run.
 class HotPlan {
  public:
-  // When each pair's first packet reached a router.
-  using Sightings = std::vector<std::pair<RunTime, TalkingPair>>;
+  // When a pair's packet reached its first router, and took it to that rate.
+  struct Sighting {
+    RunTime time{};
+    PairRate seen;
+  };
+  using Sightings = std::vector<Sighting>;
 
   HotPlan(const Network& network, const Demand& demand, Timeline& timeline, const Feed& feed);
 
@@ -46,10 +50,9 @@ class HotPlan {
   std::vector<std::shared_ptr<const HotSet>> ring_;  // By epoch.
   std::atomic<RunTime> chosen_until_{};
 
-  std::mutex choosing_;  // Guards these three.
+  std::mutex choosing_;  // Guards these two.
   EpochCursor cursor_;
   HotChooser chooser_;
-  std::vector<TalkingPair> learnt_;
 
   std::mutex learning_;
   Sightings sightings_;  // That do not count yet.

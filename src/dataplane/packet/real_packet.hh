@@ -36,6 +36,7 @@ struct alignas(64) RealPacket {
   DropRule drop_rule = DropRule::kNoRoom;  // and only then does this count.
   bool is_in_loop = false;                 // Set as its TTL runs out.
   bool is_rough = false;                   // With a lead: it has met more than a cold bucket can tell.
+  bool is_metered = false;                 // With a lead: it has been counted for its pair.
   bool has_routers_delay = false;          // An event between routers has added to `traced_arrival`.
 
   // Where and when it next enters a queue: at a router, or, from the engine to the edge, at its last router.

@@ -55,14 +55,16 @@ HotChooser::HotChooser(const Network& network, const Demand& demand)
       forecast_(network, demand),
       paths_(network) {
   for (const auto& [a, b] : network.scenario().talking_pairs) {
-    paths_.add({network.terminal_node(a), network.terminal_node(b)});
-    paths_.add({network.terminal_node(b), network.terminal_node(a)});
+    paths_.list({network.terminal_node(a), network.terminal_node(b)});
+    paths_.list({network.terminal_node(b), network.terminal_node(a)});
   }
 }
 
-std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
-                                                     std::span<const TalkingPair> learnt) {
-  for (const TalkingPair pair : learnt) paths_.add(pair);
+std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::span<const PairRate> learnt) {
+  for (const PairRate& seen : learnt) {
+    paths_.see(seen);
+    paths_.see({{seen.pair.to, seen.pair.from}});
+  }
   paths_.update(epoch);
   forecast_.update(*epoch.slot, epoch.start, epoch.end);
   carry_over(*epoch.slot);
@@ -81,8 +83,7 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
     const bool is_satellite = bucket < network_.satellites();
     (is_satellite ? chosen.satellites : chosen.links).push_back(hot_until_[bucket] > epoch.start ? 1 : 0);
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
-        .push_back(
-            static_cast<float>(std::min(forecast_.offers()[bucket].bps / limiter.rate_bps(), kMostLoad)));
+        .push_back(static_cast<float>(std::min(offer_to(bucket).bps / limiter.rate_bps(), kMostLoad)));
   }
   if (last_ == nullptr || *last_ != chosen) last_ = std::make_shared<const HotBuckets>(std::move(chosen));
   return last_;
@@ -91,6 +92,11 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch,
 Limiter HotChooser::limiter_of(const Epoch& epoch, uint32_t bucket) const {
   return bucket < network_.satellites() ? epoch.satellite_limiter(NodeId{bucket})
                                         : epoch.link_limiter(bucket - network_.satellites());
+}
+
+Offer HotChooser::offer_to(uint32_t bucket) const {
+  const Offer& offer = forecast_.offers()[bucket];
+  return offer.bps == 0 ? forecast_.unseen() : offer;
 }
 
 // A summary of such a queue does not tell how long it is.
@@ -116,8 +122,7 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
     waits.clear();
     for (const uint32_t bucket : way.buckets) {
       if (is_hot[bucket] != 0) continue;
-      Offer offer = forecast_.offers()[bucket];
-      if (offer.bps == 0) offer = unseen;
+      Offer offer = offer_to(bucket);
       offer.bps_variance += unseen.bps * unseen.bps;
       const Limiter limiter = limiter_of(epoch, bucket);
       if (may_fill(offer, real_bps[bucket], limiter) ||

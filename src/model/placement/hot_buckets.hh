@@ -28,15 +28,16 @@ class HotChooser {
   // It knows the scenario's own pairs.
   HotChooser(const Network& network, const Demand& demand);
 
-  // Epochs come in order, from one thread at a time, with their routes. `learnt` only grows, and may repeat
-  // listed pairs. Returns the same object as last time if nothing has changed.
-  std::shared_ptr<const HotBuckets> choose(const Epoch& epoch, std::span<const TalkingPair> learnt);
+  // Epochs come in order, from one thread at a time, with their routes. `learnt` has what is new since
+  // the last. Returns the same object as last time if nothing has changed.
+  std::shared_ptr<const HotBuckets> choose(const Epoch& epoch, std::span<const PairRate> learnt);
 
  private:
   // One epoch's, for each bucket.
   using Marks = std::vector<uint8_t>;
 
   Limiter limiter_of(const Epoch& epoch, uint32_t bucket) const;
+  Offer offer_to(uint32_t bucket) const;
   bool is_managed(const Epoch& epoch, uint32_t bucket) const;
   bool may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const;
   void mark_on_paths(const Epoch& epoch, Marks& is_hot) const;

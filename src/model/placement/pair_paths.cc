@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
+#include <tuple>
+#include <utility>
 
 #include "model/placement/bucket_forecast.hh"
 #include "model/routing/ground_routes.hh"
@@ -12,9 +15,6 @@ namespace {
 
 // Where routes fork, a pair's way is that of so many flows.
 constexpr uint64_t kFlowsOfPair = 32;
-// A receiver's link does not slow its packets in the sky, but senders keep to its rate on average. At this
-// rate, the 64 kB that TCP sends at once leave no noticeable backlog.
-constexpr float kBurstBps = 2.1e9;
 
 double most_bps_of_link(const Network& network, const Epoch& epoch, NodeId endpoint, Direction direction) {
   if (network.is_server(endpoint)) return std::numeric_limits<float>::max();
@@ -31,26 +31,33 @@ void add_once(std::vector<Item>& items, Item item) {
 
 }  // namespace
 
-void PairPaths::add(TalkingPair pair) {
-  if (ways_.try_emplace(pair).second) added_.push_back(pair);
+PairPaths::Way& PairPaths::add(TalkingPair pair) {
+  const auto [place, is_new] = ways_.try_emplace(pair);
+  if (is_new) added_.push_back(pair);
+  return place->second;
+}
+
+void PairPaths::see(PairRate seen) {
+  float& bps = add(seen.pair).seen_bps;
+  bps = std::max(bps, seen.bps);
 }
 
 void PairPaths::update(const Epoch& epoch) {
   const Slot& slot = *epoch.slot;
   if (std::exchange(slot_number_, slot.number) != slot.number) {
-    for (auto& [pair, way] : ways_) way = find_way(slot, pair, way.routers);
+    for (auto& [pair, way] : ways_) find_way(slot, pair, way);
   } else {
-    for (const TalkingPair pair : added_) ways_[pair] = find_way(slot, pair, {});
+    for (const TalkingPair pair : added_) find_way(slot, pair, ways_[pair]);
   }
   added_.clear();
   if (epoch.start < slot.start + kLongestFlight) return;
   for (auto& [pair, way] : ways_) way.buckets.resize(way.without_detours);
 }
 
-PairPaths::Way PairPaths::find_way(const Slot& slot, TalkingPair pair,
-                                   const std::vector<NodeId>& routers_before) const {
-  Way way;
-  if (network_.meet_on_ground(pair.from, pair.to)) return way;
+void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
+  if (network_.meet_on_ground(pair.from, pair.to)) return;
+  const std::vector<NodeId> routers_before = std::exchange(way.routers, {});
+  way.buckets.clear();
   const auto walk_from = [&](NodeId first, std::vector<NodeId>& passed) {
     for (uint64_t flow = 0; flow < (slot.routes.forks == nullptr ? 1 : kFlowsOfPair); ++flow) {
       const RouteWalk walk = walk_route(network_, slot, first, pair.to, SplitKey{flow});
@@ -68,32 +75,23 @@ PairPaths::Way PairPaths::find_way(const Slot& slot, TalkingPair pair,
   for (const NodeId router : routers_before) {
     if (std::ranges::find(passed, router) == passed.end()) walk_from(router, passed);
   }
-  return way;
 }
 
 std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
-  const size_t buckets = bucket_of_link(network_, static_cast<uint32_t>(epoch.slot->links.size()));
+  std::vector<float> sums(bucket_of_link(network_, static_cast<uint32_t>(epoch.slot->links.size())));
   // An endpoint's link counts once at a bucket, however many of its pairs pass there.
-  const auto sum_links = [&](NodeId TalkingPair::*end, Direction direction) {
-    std::vector<std::pair<NodeId, const Way*>> by_end;
-    by_end.reserve(ways_.size());
-    for (const auto& [pair, way] : ways_) by_end.emplace_back(pair.*end, &way);
-    std::ranges::stable_sort(by_end, {}, [](const auto& each) { return each.first; });
-    std::vector<float> sums(buckets);
-    std::vector<NodeId> last_counted(buckets, kNoNode);
-    for (const auto& [endpoint, way] : by_end) {
-      const auto bps = static_cast<float>(most_bps_of_link(network_, epoch, endpoint, direction));
-      for (const uint32_t bucket : way->buckets) {
-        if (std::exchange(last_counted[bucket], endpoint) != endpoint) sums[bucket] += bps;
-      }
+  std::set<std::tuple<NodeId, Direction, uint32_t>> counted;
+  for (const auto& [pair, way] : ways_) {
+    const auto [end, direction] = network_.is_server(pair.from) ? std::pair{pair.to, Direction::kDown}
+                                                                : std::pair{pair.from, Direction::kUp};
+    const auto link_bps =
+        way.is_listed ? static_cast<float>(most_bps_of_link(network_, epoch, end, direction)) : 0;
+    for (const uint32_t bucket : way.buckets) {
+      if (way.is_listed && counted.insert({end, direction, bucket}).second) sums[bucket] += link_bps;
+      sums[bucket] += std::max(way.seen_bps - link_bps, 0.0F);
     }
-    return sums;
-  };
-  std::vector<float> sent = sum_links(&TalkingPair::from, Direction::kUp);
-  const std::vector<float> taken = sum_links(&TalkingPair::to, Direction::kDown);
-  std::ranges::transform(sent, taken, sent.begin(),
-                         [](float a, float b) { return std::min(a, std::max(b, kBurstBps)); });
-  return sent;
+  }
+  return sums;
 }
 
 }  // namespace skein

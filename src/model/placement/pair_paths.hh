@@ -15,6 +15,12 @@ struct TalkingPair {
   auto operator<=>(const TalkingPair&) const = default;
 };
 
+// A pair that has been seen, and the most that it has sent.
+struct PairRate {
+  TalkingPair pair;
+  float bps = 0;
+};
+
 // The buckets that the packets of some pairs may pass, numbered as by bucket_of_link().
 class PairPaths {
  public:
@@ -22,22 +28,28 @@ class PairPaths {
     std::vector<NodeId> routers;    // On its routes in this slot.
     std::vector<uint32_t> buckets;  // Those routes', and then the detours'. None is there twice.
     size_t without_detours = 0;
+    bool is_listed = false;
+    float seen_bps = 0;
   };
 
   explicit PairPaths(const Network& network) : network_(network) {}
 
-  // It has a way from the next update() on.
-  void add(TalkingPair pair);
+  // With either, it has a way from the next update() on.
+  void list(TalkingPair pair) { add(pair).is_listed = true; }
+  void see(PairRate seen);
   // Epochs come in order. Early in a slot, the packets that were on the last slot's routes go on from
   // wherever they are: those are the detours.
   void update(const Epoch& epoch);
 
   const std::map<TalkingPair, Way>& ways() const { return ways_; }
-  // For each bucket, the rate that it must spare for the pairs, by their own links' rates.
+  // For each bucket, the rate that it must spare for the pairs. A listed one may fill its sender's link
+  // at any time, or its receiver's if the sender is a server. Any may send as much again as it has been seen
+  // to.
   std::vector<float> most_bps(const Epoch& epoch) const;
 
  private:
-  Way find_way(const Slot& slot, TalkingPair pair, const std::vector<NodeId>& routers_before) const;
+  Way& add(TalkingPair pair);
+  void find_way(const Slot& slot, TalkingPair pair, Way& way) const;
 
   const Network& network_;
   std::map<TalkingPair, Way> ways_;

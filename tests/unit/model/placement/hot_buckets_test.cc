@@ -19,11 +19,17 @@ class HotRing {
   explicit HotRing(std::string_view more, std::string_view endpoints_rate = "10 Mbit/s")
       : network_(parse(world(endpoints_rate), more)) {}
 
+  struct Seen {
+    const char *from, *to;
+    float mbps = 10;
+  };
+
   // The satellites whose links to the next are hot in the next epoch.
-  Links next(const std::vector<std::pair<const char*, const char*>>& learnt = {}) {
-    std::vector<TalkingPair> pairs;
+  Links next(const std::vector<Seen>& learnt = {}) {
+    std::vector<PairRate> pairs;
     pairs.reserve(learnt.size());
-    for (const auto& [from, to] : learnt) pairs.push_back({node(network_, from), node(network_, to)});
+    for (const auto& [from, to, mbps] : learnt)
+      pairs.push_back({{node(network_, from), node(network_, to)}, mbps * 1e6F});
     builder_.build_next(epoch_);
     last = chooser_.choose(epoch_, pairs);
     Links hot;
@@ -79,19 +85,24 @@ TEST(HotBuckets, AreThoseThatTheBackgroundNearlyFills) {
   EXPECT_EQ(ring.last, first);
 }
 
-TEST(HotBuckets, CountWhatAPairCouldSendOnceItIsKnown) {
+TEST(HotBuckets, CountTheMostThatAPairHasSent) {
   HotRing ring{load(4, 5, 75) + load(6, 7, 75)};
   EXPECT_THAT(ring.next(), IsEmpty());
   EXPECT_THAT(ring.next({{"e5", "e0"}}), IsEmpty());
-  EXPECT_THAT(ring.next({{"e5", "e0"}, {"e0", "e5"}}), ElementsAre(4));
-  EXPECT_THAT(HotRing(R"(background.pairs = [["e5", "e0"]])" + load(4, 5, 75)).next(), ElementsAre(4));
+  EXPECT_THAT(ring.next({{"e0", "e5", 3}}), IsEmpty());
+  EXPECT_THAT(ring.next({{"e1", "e5", 3}}), ElementsAre(4));
+  EXPECT_THAT(ring.next({{"e0", "e7", 6}, {"e0", "e7", 1}}), ElementsAre(4, 6));
 }
 
-TEST(HotBuckets, CountEachSendersLinkOnce) {
-  const std::string background = load(2, 3, 65);
-  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e0", "e5"}}), IsEmpty());
-  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e4"}}), ElementsAre(2));
-  EXPECT_THAT(HotRing(background).next({{"e0", "e4"}, {"e1", "e5"}}), ElementsAre(2));
+TEST(HotBuckets, CountEachListedSendersLinkOnce) {
+  const auto hot_with = [](std::string_view pairs, const std::vector<HotRing::Seen>& seen = {}) {
+    return HotRing(fmt::format("background.pairs = [{}]", pairs) + load(2, 3, 65)).next(seen);
+  };
+  EXPECT_THAT(hot_with(R"(["e0", "e4"], ["e5", "e0"])"), IsEmpty());
+  EXPECT_THAT(hot_with(R"(["e0", "e4"], ["e4", "e1"])"), ElementsAre(2));
+  EXPECT_THAT(hot_with(R"(["e0", "e4"], ["e1", "e5"])"), ElementsAre(2));
+  EXPECT_THAT(hot_with(R"(["e0", "e4"])", {{"e0", "e4", 10}}), IsEmpty());
+  EXPECT_THAT(hot_with(R"(["e0", "e4"])", {{"e0", "e4", 20}}), ElementsAre(2));
 }
 
 TEST(HotBuckets, IncludeAShortQueueAndAManagedOne) {
