@@ -44,6 +44,7 @@ Forwarder::Forwarder(const Parts& parts)
     meter_.emplace(parts.setup.network, parts.buckets, parts.queues);
   if (parts.setup.demand.sample_weight() != 1)
     lumps_.emplace(parts.setup, parts.pools, parts.buckets.noise());
+  if (parts.setup.limits_copies()) plain_hops_.end_spent_copies();
 }
 
 void Forwarder::adopt(const Epoch& epoch) {
@@ -146,6 +147,8 @@ void Forwarder::send_leavers(RunTime window_start) {
   for (TimedPacket& one : std::span<TimedPacket>{leavers_.lost})
     my_.fates.drop(std::move(one.packet), one.time, Fate::kNoLink, Detail::kLoss);
   leavers_.lost.clear();
+  for (TimedPacket& one : leavers_.spent) my_.fates.buffers().give_back(std::move(one.packet));
+  leavers_.spent.clear();
 }
 
 void Forwarder::drop_refused() {
@@ -180,6 +183,10 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   const Course course = packet.course;
   if (course.hops() < kMaxHops && port_for(packet) != RouteTable::kNoRoute) return false;
+  if (my_.desk != nullptr && !packet.is_real()) {
+    my_.fates.buffers().give_back(std::move(packet));
+    return true;
+  }
   const Forks* const forks = slot_->routes.forks;
   const bool is_dead =
       forks != nullptr && forks->choose(course.node(), course.column(), keys_.of(packet)) == Forks::kDead;
@@ -251,6 +258,13 @@ void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_t
     watch_->note_drop(packet.course.node(), bucket_to, now, my_.fates.bytes_of(packet), entry_of(packet),
                       waited);
   overflow(std::move(packet), now, bucket_to, rule);
+}
+
+// At its last hot bucket, a copy's original is copied again as it returns.
+void Forwarder::count_return(Packet& packet, RunTime reached) {
+  counts_for(packet, packet.course.node()).count_return(my_.fates.lump_of(packet, reached));
+  if (my_.setup.limits_copies() && !packet.is_real() && packet.course.hops() == kMaxHops - 1)
+    packet.course.count_hop();
 }
 
 void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {

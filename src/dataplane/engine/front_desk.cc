@@ -4,9 +4,7 @@ namespace skein {
 
 void FrontDesk::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
-  const HotSet& hot = my_.lead.plan.of(epoch);
-  hot_ = hot.buckets.get();
-  budget_.adopt(epoch, hot);
+  hot_ = my_.lead.plan.of(epoch).buckets.get();
   if (epoch.start == epoch.slot->start) renumber_links(*epoch.slot);
 }
 
@@ -38,20 +36,10 @@ void FrontDesk::open_window() {
     const Feed::Page& page = feed.page(worker, now);
     for (const BucketSummary& summary : page.summaries) take(summary, now);
     for (const Copy& copy : page.copies) {
-      if (std::optional<Packet> packet =
-              my_.fates.admit(copy.identity, copy.to, copy.bytes, budget_.limit(copy.course, now)))
+      if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
   }
-}
-
-std::span<Packet> FrontDesk::end_spent_copies(std::span<Packet> due) {
-  size_t kept = 0;
-  for (Packet& packet : due) {
-    if (packet.course.hops() < kMaxHops || packet.is_real()) std::swap(due[kept++], packet);
-  }
-  for (Packet& packet : due.subspan(kept)) my_.fates.buffers().give_back(std::move(packet));
-  return due.first(kept);
 }
 
 void FrontDesk::close_window(RunTime now) {

@@ -7,7 +7,6 @@
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
 #include "dataplane/front/cold_bucket.hh"
-#include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/front/pair_meter.hh"
 
@@ -33,8 +32,6 @@ class FrontDesk {
   // Before and after each window.
   void open_window();
   void close_window(RunTime now);
-  // Ends the copies that have no hop left. Returns the other packets, in their order.
-  std::span<Packet> end_spent_copies(std::span<Packet> due);
 
   // For a real packet that is about to meet a router's own bucket, or a link's.
   void before_router(RealPacket& packet, NodeId router, RunTime reached);
@@ -57,7 +54,6 @@ class FrontDesk {
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const HotBuckets* hot_ = nullptr;
-  HopBudget budget_{my_.network.scenario().background};
   std::vector<ColdBucket> cold_satellites_ = std::vector<ColdBucket>(my_.network.satellites()), cold_links_;
   std::vector<std::pair<uint32_t, Ends>> used_links_;  // Of those, in this slot.
   PairMeter pairs_;

@@ -369,6 +369,16 @@ HWY_NOINLINE void lose_in_block(Loop& loop, size_t count, const Addresses& block
   }
 }
 
+HWY_NOINLINE void end_spent_in_block(Loop& loop, size_t count) {
+  uint64_t spent = 0;
+  for (size_t place = 0; place < count; ++place) {
+    const bool is_last = loop.due[place].course.hops() == kMaxHops - 1;
+    spent |= uint64_t{is_last && std::bit_cast<FarEnd>(loop.far_ends[place]).exit() != Exit::kEnded} << place;
+  }
+  for (; spent != 0; spent &= spent - 1)
+    end_in(loop.leavers.spent, loop, hwy::Num0BitsBelowLS1Bit_Nonzero64(spent));
+}
+
 // Moves the block's packets to their far ends, and does the arithmetic of TimingWheel::add(). Returns a bit
 // for each packet that stays.
 HWY_INLINE uint64_t find_lists(Loop& loop) {
@@ -451,6 +461,7 @@ void run_blocks(Loop& loop) {
         number < loop.coming.size() ? loop.coming[number] : loop.due.data());
     if (loop.tallies.links != nullptr) count_block(loop, count, *block);
     if (!loop.losses.shares.empty()) lose_in_block(loop, count, *block);
+    if (loop.ends_spent) end_spent_in_block(loop, count);
     file_block(loop, count);
     loop.due = loop.due.subspan(count);
     if (loop.chosen != nullptr) loop.chosen += count;

@@ -35,7 +35,8 @@ struct Leavers {
   std::array<Batch<TimedPacket>, index_of(Exit::kEnded) + 1> by_exit;
   // Plain packets that found a queue full, with when they reached its router.
   Batch<TimedPacket> refused{1024};
-  Batch<TimedPacket> lost{64};  // Likewise, those that a link lost.
+  Batch<TimedPacket> lost{64};   // Likewise, those that a link lost.
+  Batch<TimedPacket> spent{64};  // Copies that have taken their last hop.
 };
 
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a
@@ -78,6 +79,9 @@ class PlainHops {
   // Under a sample, in each epoch.
   void show_lumps_to(LumpMeter& meter) { loop_.lumps = &meter, loop_.links = &buckets_.link(0); }
 
+  // For the front: see HopBudget.
+  void end_spent_copies() { loop_.ends_spent = true; }
+
   // Of what a block's packets will read.
   struct alignas(64) Addresses {
     std::array<int64_t, kBlock> route{}, router{}, link{};
@@ -101,7 +105,7 @@ class PlainHops {
     RouterState* routers = nullptr;
     Limiter satellite;
     uint32_t satellites = 0;
-    bool has_bursts = false;
+    bool has_bursts = false, ends_spent = false;
     double weight = 1;  // Of every plain packet.
     LumpMeter* lumps = nullptr;
     const LinkState* links = nullptr;  // The first, if there is that meter.

@@ -5,6 +5,7 @@ namespace skein {
 void Tap::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   hot_ = &lead_.plan.of(epoch);
+  budget_.adopt(epoch, *hot_);
   has_hot_router_ = false;
   const auto satellites = static_cast<uint32_t>(hot_->buckets->satellites.size());
   for (uint32_t router = 0; router < hot_->routers.size() && !has_hot_router_; ++router)
@@ -43,10 +44,14 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
   const auto window = static_cast<uint16_t>((window_start - page_start_) / kWindow);
   for (const Packet* const packet : std::span{near_.data(), end}) {
     Identity& identity = keys_.buffers[packet->buffer()];
-    if (identity.is_copied()) continue;
-    page_->copies.push_back({identity, packet->course, packet->to(),
-                             static_cast<uint16_t>(fates_.own_bytes_of(*packet)), window});
-    identity.note_copy();
+    const uint32_t hops = budget_.hops_for(packet->course);
+    if (!identity.is_copied()) {
+      const uint32_t bytes =
+          packet->plain_bytes() != 0 ? packet->plain_bytes() : fates_.own_bytes_of(*packet);
+      page_->copies.push_back({identity, HopBudget::limit(packet->course, hops), packet->to(),
+                               static_cast<uint16_t>(bytes), window});
+    }
+    identity.set_copied(hops > 1);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
+#include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/packet/split_keys.hh"
 
@@ -12,11 +13,11 @@ namespace skein {
 // Writes one background worker's pages of the feed. It changes no packet's fate.
 class Tap {
  public:
-  Tap(Lead& lead, Buckets& buckets, const Fates& fates, const SplitKeys& keys)
-      : lead_(lead), buckets_(buckets), fates_(fates), keys_(keys) {}
+  Tap(const Background& background, Lead& lead, Buckets& buckets, const Fates& fates, const SplitKeys& keys)
+      : lead_(lead), buckets_(buckets), fates_(fates), keys_(keys), budget_(background) {}
 
   void adopt(const Epoch& epoch);
-  // Before their hops, copies the packets that are about to meet their first hot bucket.
+  // Before their hops, copies the packets that are about to meet a hot bucket, and have no copy on its way.
   void copy(std::span<const Packet> due, RunTime window_start);
   // Once the worker has run the windows before `now`.
   void close_window(RunTime now);
@@ -31,6 +32,7 @@ class Tap {
   Buckets& buckets_;
   const Fates& fates_;
   const SplitKeys keys_;
+  HopBudget budget_;
   const Epoch* epoch_ = nullptr;
   const HotSet* hot_ = nullptr;
   bool has_hot_router_ = false;

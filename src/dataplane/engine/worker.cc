@@ -57,7 +57,7 @@ std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
 std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
   const SplitKeys keys{shared.pools.buffers, shared.pools.real, setup_.demand.connections(),
                        setup_.network.satellites()};
-  return std::make_unique<Tap>(*shared.lead, buckets_, fates_, keys);
+  return std::make_unique<Tap>(setup_.network.scenario().background, *shared.lead, buckets_, fates_, keys);
 }
 
 std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {
@@ -84,7 +84,7 @@ void Worker::run_window() {
   } else {
     due_.fill({&arrivals_.satellites, &arrivals_.gateways});
   }
-  forwarder_.forward(due_for_hops(), start,
+  forwarder_.forward(due_.packets(), start,
                      gateways_trail ? Forwarder::Routers::kSatellites : Forwarder::Routers::kAll);
   if (!desk_) long_waits_.run(*epoch_, start);
   if (cells_) run_cells(start + kWindow);
@@ -111,7 +111,7 @@ bool Worker::run_uplinks(RunTime until) {
     const RunTime start = arrivals_.gateways.now();
     due_.fill({&arrivals_.gateways});
     if (due_.packets().empty() && !forwarder_.is_busy_at_gateways()) continue;
-    forwarder_.forward(due_for_hops(), start, Forwarder::Routers::kGateways);
+    forwarder_.forward(due_.packets(), start, Forwarder::Routers::kGateways);
     dispatcher_.dispatch(*epoch_->slot);
     if (!read_clock()) return false;
     lateness_.stop(due_, start, now_);

@@ -60,9 +60,6 @@ class Worker final : public Task {
   void adopt_epoch(RunTime start);
   void note_draining_links();
   void receive();
-  std::span<Packet> due_for_hops() {
-    return desk_ ? desk_->end_spent_copies(due_.packets()) : due_.packets();
-  }
   bool run_uplinks(RunTime until);
   void run_cells(RunTime end);
   Nanos lookahead_in_next_epoch(RunTime now);

@@ -11,6 +11,8 @@ namespace skein {
 
 // What one host is to run. It does not change during the run.
 struct EngineSetup {
+  // Whether it is a front whose copies have a HopBudget.
+  bool limits_copies() const { return is_front && network.scenario().background.hot != 0; }
   bool is_offline() const { return clock == nullptr; }
   bool may_outlive_a_host() const { return placement.hosts > 1 && !network.scenario().stop_on_host_loss; }
   // With a lead, whether this host has the front.

@@ -12,7 +12,7 @@ namespace skein {
 // A synthetic packet as it reaches the router of its first hot bucket.
 struct Copy {
   Identity identity;
-  Course course;  // With its time in its window.
+  Course course;  // With its time in its window, and its HopBudget.
   NodeId to{};
   uint16_t bytes = 0;
   uint16_t window = 0;  // Counted from its page's start.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "dataplane/front/hot_plan.hh"
@@ -11,28 +12,38 @@ namespace skein {
 class HopBudget {
  public:
   // With every bucket hot, it limits nothing.
-  explicit HopBudget(const Background& background) : is_exact_(background.hot == 0) {}
+  explicit HopBudget(const Background& background) : applies_(background.hot != 0) {}
 
   void adopt(const Epoch& epoch, const HotSet& hot);
-  // The course with which a copy starts that reaches its router now. One that may meet other routes keeps its
-  // own.
-  Course limit(Course course, RunTime now);
+  // From its router up to its last hot bucket, or kMaxHops if that is not known.
+  uint32_t hops_for(Course course) {
+    if (!has_one_route_) return kMaxHops;
+    const uint64_t key = uint64_t{index_of(course.node())} << Course::kIndexBits | course.column();
+    uint64_t& known = known_[key * 0x9e3779b97f4a7c15 >> (64 - kPlaceBits)];
+    if (known >> 8 != key || known == 0) [[unlikely]]
+      known = key << 8 | hops_from(course.node(), course.column());
+    return known & 255;
+  }
+
+  static Course limit(Course course, uint32_t hops) {
+    if (course.hops() + hops < kMaxHops) course.set_hops(kMaxHops - hops);
+    return course;
+  }
+  // For a copy that goes on into a new slot, where its route may be another.
+  static void lift(Course& course) {
+    if (!course.is_real() && course.hops() < kMaxHops) course.set_hops(std::min(course.hops(), 1U));
+  }
 
  private:
-  struct Known {
-    uint64_t key = 0;
-    uint32_t edition = 0, hops = 0;
-  };
+  static constexpr int kPlaceBits = 15;
 
-  // Up to the last hot bucket, or kMaxHops if the route loops.
   uint32_t hops_from(NodeId router, uint32_t column) const;
 
-  const bool is_exact_;
+  const bool applies_;
   const Slot* slot_ = nullptr;
   const HotSet* hot_ = nullptr;
-  uint32_t edition_ = 0;  // Of those two.
-  RunTime routes_until_{};
-  std::vector<Known> known_ = std::vector<Known>(1 << 15);
+  bool has_one_route_ = false;
+  std::vector<uint64_t> known_ = std::vector<uint64_t>(1 << kPlaceBits);  // A key, over a byte of hops.
 };
 
 }  // namespace skein

@@ -16,9 +16,9 @@ struct Identity {
   void mark() { word |= kMarked; }
   // Such a one is as small as an acknowledgement, whatever its flow.
   bool is_headers_only() const { return (word & kHeadersOnly) != 0; }
-  // With a lead, which no connection has: whether the front has been given a copy of it.
+  // With a lead, which no connection has: whether the front has a copy of it that is still on its way.
   bool is_copied() const { return (word & kCopied) != 0; }
-  void note_copy() { word |= kCopied; }
+  void set_copied(bool is) { word = (word & ~kCopied) | (is ? kCopied : 0); }
   // With slack, which no connection has: how often it has been parked between hosts.
   uint32_t parkings() const { return word / kParking; }
   void note_parking() { word += kParking; }
