@@ -77,6 +77,7 @@ Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, 
   coming_.border.reserve(store.most_links);
   coming_.links.reserve(store.most_links);
   coming_.satellites.reserve(network_.satellites());
+  if (runs_all_) coming_.used.resize(refreshed_.size());
 }
 
 void Buckets::adopt(const Epoch& epoch) {
@@ -84,6 +85,8 @@ void Buckets::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   cut_by_order_ = next_cut_by_order(network_, epoch.start);
   cut_by_loss_ = logged_losses_.next_after(epoch.start);
+  for (size_t word = 0; word < coming_.used.size() && coming_.next_router != 0; ++word)
+    coming_.used[word] |= refreshed_[word];
   if (epoch.start == epoch.slot->start) take_over(epoch);
   refresh_busy_routers();
   lookahead_ = next_lookahead_ ? *next_lookahead_ : least_delay(border_, epoch);
@@ -111,17 +114,19 @@ bool Buckets::runs(const Slot& slot, NodeId satellite) const {
 
 // Every worker waits for the last at a slot's start, and a new slot's tables are in no cache. So all but the
 // queues is set up beforehand. Other workers may still be reading those, from the slot before the present
-// one.
+// one. The front has every link and no such neighbour, so it goes faster and copies the queues too.
 bool Buckets::prepare(const Epoch& first) {
-  constexpr size_t kMostLinks = 32;
+  constexpr size_t kMostLinks = 32, kFrontsSteps = 100;
   constexpr uint32_t kMostSatellites = 1024, kMostGateways = 16;
   const Slot& slot = *first.slot;
   ensure(slot.links.size() <= store_.most_links, "a slot has no more links than the scenario allows");
-  const size_t enough = coming_.links.size() + kMostLinks;
+  const size_t enough =
+      coming_.links.size() + kMostLinks + (runs_all_ ? slot.links.size() / kFrontsSteps : 0);
   uint32_t& router = coming_.next_router;
-  const uint32_t end = router < network_.satellites()
-                           ? std::min(router + kMostSatellites, network_.satellites())
-                           : std::min(router + kMostGateways, network_.routers());
+  const uint32_t end =
+      router < network_.satellites()
+          ? std::min(router + kMostSatellites, network_.satellites())
+          : std::min(router + (runs_all_ ? kMostSatellites : kMostGateways), network_.routers());
   for (; router < end && coming_.links.size() < enough; ++router) {
     const bool is_satellite = network_.is_satellite(NodeId{router});
     if (is_satellite && !runs(slot, NodeId{router})) continue;
@@ -142,6 +147,7 @@ void Buckets::prepare_link(const Epoch& first, uint32_t number) {
                                                     : Exit::kAway;
   state.far_end = {exit, link.to};
   coming_.links.push_back(number);
+  if (runs_all_) copy_queue(slot, number);
   const auto relay_ns =
       static_cast<uint32_t>(std::min<int64_t>(network_.scenario().gateway.delay.count(), UINT32_MAX));
   if (exit != Exit::kHome) coming_.border.push_back({number, exit == Exit::kGateway ? relay_ns : 0});
@@ -149,20 +155,36 @@ void Buckets::prepare_link(const Epoch& first, uint32_t number) {
   __builtin_prefetch(&first.limiter_of_link[number]);
 }
 
+void Buckets::copy_queue(const Slot& slot, uint32_t number) {
+  const Link& link = slot.links[number];
+  LinkQueue& queue = store_.links[slot.number % 2][number].queue;
+  queue =
+      link.previous == kNoSuchLink ? LinkQueue{} : store_.links[(slot.number + 1) % 2][link.previous].queue;
+  // An antenna's new link starts with no tokens. Otherwise each turn would allow a burst.
+  if (link.previous == kNoSuchLink && slot.number > 0 && !network_.is_satellite(std::max(link.from, link.to)))
+    queue.busy_until = slot.start;
+}
+
+// The others are as prepare() found them.
+void Buckets::copy_queues_in_use(const Slot& slot) {
+  for (uint32_t word = 0; word < coming_.used.size(); ++word) {
+    for (uint64_t bits = std::exchange(coming_.used[word], 0); bits != 0; bits &= bits - 1) {
+      const uint32_t router = word * 64 + std::countr_zero(bits);
+      for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link)
+        copy_queue(slot, link);
+    }
+  }
+}
+
 void Buckets::take_over(const Epoch& first) {
   while (prepare(first)) {
   }
   const Slot& slot = *first.slot;
-  const HugeArray<LinkState>& before = store_.links[(slot.number + 1) % 2];
   links_ = store_.links[slot.number % 2].data();
-  for (const uint32_t number : coming_.links) {
-    const Link& link = slot.links[number];
-    LinkQueue& queue = links_[number].queue;
-    queue = link.previous == kNoSuchLink ? LinkQueue{} : before[link.previous].queue;
-    // An antenna's new link starts with no tokens. Otherwise each turn would allow a burst.
-    if (link.previous == kNoSuchLink && slot.number > 0 &&
-        !network_.is_satellite(std::max(link.from, link.to)))
-      queue.busy_until = slot.start;
+  if (runs_all_) {
+    copy_queues_in_use(slot);
+  } else {
+    for (const uint32_t number : coming_.links) copy_queue(slot, number);
   }
   const uint64_t epoch = index_of(first.id);
   for (const uint32_t satellite : coming_.satellites) {

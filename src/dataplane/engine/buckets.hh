@@ -206,6 +206,8 @@ class Buckets {
 
   Limiter limiter_of(NodeId router) const;
   void prepare_link(const Epoch& first, uint32_t number);
+  void copy_queue(const Slot& slot, uint32_t number);
+  void copy_queues_in_use(const Slot& slot);
   void take_over(const Epoch& first);
   void refresh_busy_routers();
   void refresh(NodeId router);
@@ -225,6 +227,7 @@ class Buckets {
     uint32_t next_router = 0;
     std::vector<uint32_t> satellites, links;
     std::vector<BorderLink> border;
+    std::vector<uint64_t> used;  // In the front: a bit for each router that has had packets meanwhile.
   };
 
   static Nanos least_delay(std::span<const BorderLink> border, const Epoch& epoch);

@@ -76,7 +76,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   if (my_.tap != nullptr) my_.tap->copy(due, window_start);
-  fetch_real_packets(due);
+  my_.desk != nullptr ? my_.desk->fetch_for_real_hops(due, keys_) : fetch_real_packets(due);
   unsure_.look_ahead(window_start);
   if (meter_ && my_.setup.network.scenario().control.balances)
     meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates, keys_);

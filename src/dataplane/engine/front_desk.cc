@@ -1,6 +1,17 @@
 #include "dataplane/engine/front_desk.hh"
 
+#include "base/huge_array.hh"
+#include "model/routing/next_hop.hh"
+
 namespace skein {
+
+FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
+  for (const auto& [buckets, count] :
+       {std::pair{&cold_satellites_, my_.network.satellites()}, {&cold_links_, my_.most_links}}) {
+    reserve_huge(*buckets, count);
+    buckets->resize(count);
+  }
+}
 
 void FrontDesk::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
@@ -17,7 +28,6 @@ void FrontDesk::renumber_links(const Slot& slot) {
     if (const uint32_t now = slot.find_link(ends.first, ends.second); now != kNoSuchLink)
       kept.emplace_back(now, cold);
   }
-  cold_links_.resize(std::max(cold_links_.size(), slot.links.size()));
   for (const auto& [link, cold] : kept) cold_link(link) = cold;
 }
 
@@ -52,10 +62,41 @@ void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   const auto [from, to, busy_until] = summary;
   const uint32_t link = from == to ? kNoSuchLink : epoch_->slot->find_link(from, to);
   if (from != to && link == kNoSuchLink) return;
+  my_.buckets.bring_up_to_date(from);
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
   own = std::max(own, busy_until);
   (from == to ? cold_satellites_[index_of(from)] : cold_link(link)).note_summary(now);
+}
+
+void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys) {
+  const auto fetch = [](const auto&... objects) { (__builtin_prefetch(&objects), ...); };
+  real_.make_room(due.size());
+  const Packet** end = real_.begin();
+  for (const Packet& packet : due) {
+    *end = &packet;
+    end += packet.is_real() ? 1 : 0;
+  }
+  const Slot& slot = *epoch_->slot;
+  for (const Packet* const packet : std::span{real_.begin(), end}) {
+    const RealPacket& real = keys.real[packet->buffer()];
+    const uint32_t router = index_of(packet->course.node());
+    __builtin_prefetch(&real, 1);
+    __builtin_prefetch(&real.is_rough, 1);
+    prefetch_port(slot, packet->course.node(), packet->course.column());
+    fetch(slot.first_link[router], my_.buckets.routers()[router], my_.real_counts[router]);
+    if (router >= cold_satellites_.size()) continue;
+    fetch(hot_->satellites[router], hot_->satellite_loads[router], epoch_->limiter_of_satellite[router],
+          cold_satellites_[router]);
+  }
+  for (const Packet* const packet : std::span{real_.begin(), end}) {
+    const NodeId router = packet->course.node();
+    const uint8_t port = slot.routes.port(router, packet->course.column(), keys.of(*packet));
+    if (port >= RouteTable::kHere) continue;
+    const uint32_t link = slot.first_link[index_of(router)] + port;
+    fetch(my_.buckets.link(link), slot.links[link], hot_->links[link], hot_->link_loads[link],
+          epoch_->limiter_of_link[link], cold_links_[link]);
+  }
 }
 
 void FrontDesk::before_router(RealPacket& packet, NodeId router, RunTime reached) {

@@ -3,12 +3,14 @@
 #include <utility>
 #include <vector>
 
+#include "base/batch.hh"
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
 #include "dataplane/front/cold_bucket.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/front/pair_meter.hh"
+#include "dataplane/packet/split_keys.hh"
 
 namespace skein {
 
@@ -23,9 +25,10 @@ class FrontDesk {
     RouterWheels& arrivals;
     Fates& fates;
     RouterCounts* real_counts;  // For each router.
+    uint32_t most_links;
   };
 
-  explicit FrontDesk(const Parts& parts) : my_(parts) {}
+  explicit FrontDesk(const Parts& parts);
 
   // After Buckets::adopt().
   void adopt(const Epoch& epoch);
@@ -33,6 +36,9 @@ class FrontDesk {
   void open_window();
   void close_window(RunTime now);
 
+  // The background's threads leave little of the front's state in the shared cache, and a real packet's hop
+  // reads a dozen lines. Here the misses of a whole window overlap.
+  void fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys);
   // For a real packet that is about to meet a router's own bucket, or a link's.
   void before_router(RealPacket& packet, NodeId router, RunTime reached);
   void before_link(uint32_t link, TickTime enters);
@@ -54,8 +60,9 @@ class FrontDesk {
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const HotBuckets* hot_ = nullptr;
-  std::vector<ColdBucket> cold_satellites_ = std::vector<ColdBucket>(my_.network.satellites()), cold_links_;
+  std::vector<ColdBucket> cold_satellites_, cold_links_;
   std::vector<std::pair<uint32_t, Ends>> used_links_;  // Of those, in this slot.
+  Batch<const Packet*> real_;                          // Of this window.
   PairMeter pairs_;
   HotPlan::Sightings sightings_;  // That the plan has yet to get.
 };

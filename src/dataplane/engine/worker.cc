@@ -61,8 +61,8 @@ std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
 }
 
 std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {
-  return std::make_unique<FrontDesk>(
-      FrontDesk::Parts{setup_.network, *shared.lead, buckets_, arrivals_, fates_, shared.real_counts});
+  return std::make_unique<FrontDesk>(FrontDesk::Parts{setup_.network, *shared.lead, buckets_, arrivals_,
+                                                      fates_, shared.real_counts, shared.buckets.most_links});
 }
 
 void Worker::run_window() {

@@ -10,7 +10,7 @@ namespace skein {
 
 // What the front remembers of a bucket whose synthetic packets it is not given. They count as a fluid, which
 // joins whatever backlog the last real packet left.
-class ColdBucket {
+class alignas(32) ColdBucket {
  public:
   // The least `busy_until` that a real packet finds then. `load` is the background's share of the rate.
   TickTime busy_at(TickTime time, double load) const {
