@@ -43,6 +43,7 @@ struct Engine::Parts {
   struct Thread final : Groundwork {
     Thread(Parts& all, unsigned number)
         : parts(all),
+          threads_after(all.setup.threads.threads() - 1 - number),
           drawer(all.timeline, all.births, all.ledger),
           scheduler({all.setup.threads, all.setup.clock, all.worker_tasks, all.tasks_done, number}, *this) {}
 
@@ -56,8 +57,10 @@ struct Engine::Parts {
     bool work_ahead() override { return drawer.draw() || (parts.lead && parts.lead->plan.work_ahead()); }
     void keep_up(RunTime time) override { drawer.move_to(time); }
     bool is_in_lull(RunTime time) override { return parts.lull.holds_at(time); }
+    bool has_lent_core() override { return parts.front && threads_after < parts.front->borrowed_cores(); }
 
     Parts& parts;
+    const unsigned threads_after;
     BirthDrawer drawer;
     SchedulerThread scheduler;
   };

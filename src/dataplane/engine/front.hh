@@ -34,6 +34,9 @@ struct Front {
   // The background's totals, with what the front has counted of real packets and of its own failures.
   static Totals add(Totals background, const Totals& front);
 
+  // How many of the background's last threads must now leave their cores to the edge.
+  unsigned borrowed_cores() { return TaskCrew{setup.threads, tasks_done}.borrowed_cores(); }
+
   const EngineSetup setup;
   const Feed& feed;
   Pools pools{setup};

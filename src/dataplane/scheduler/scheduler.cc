@@ -44,8 +44,9 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   while (!finishing.load(std::memory_order_relaxed)) {
     bool had_work = false;
     const Sight sight = look();
-    if (is_in_lull_ && setup_.number != 0) {
-      sleep_for(1ms);  // The first thread takes its slabs.
+    if ((is_in_lull_ && setup_.number != 0) || groundwork_.has_lent_core() ||
+        crew_.is_off_duty(setup_.number)) {
+      sleep_for(1ms);  // Other threads take its slabs.
     } else if (work(sight)) {
       had_work = true;
       fruitless_tries_ = 0;

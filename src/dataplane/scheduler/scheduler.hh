@@ -24,6 +24,8 @@ class Groundwork {
   virtual void keep_up(RunTime time) = 0;
   // Offline: whether windows are nearly empty at `time`, so that one thread runs them faster than several.
   virtual bool is_in_lull(RunTime time) = 0;
+  // Whether the edge of a run with a lead has this thread's core for now.
+  virtual bool has_lent_core() { return false; }
 
  protected:
   ~Groundwork() = default;

@@ -44,6 +44,14 @@ class TaskCrew {
   bool stands_by(unsigned thread) const noexcept {
     return thread > plan_.workers && thread >= plan_.workers + wanted();
   }
+  // One that stands by on a worker's core takes no task, since it could lose the core in the middle of one.
+  bool is_off_duty(unsigned thread) const noexcept {
+    return thread + plan_.lent_cores >= plan_.threads() && stands_by(thread);
+  }
+  // For the front's crew: how many of the background's cores it has now.
+  unsigned borrowed_cores() const noexcept {
+    return wanted() - std::min(wanted(), plan_.io_threads - plan_.lent_cores);
+  }
   // This thread has spent so much more in tasks' turns.
   void add_work(Nanos work, RunTime now) noexcept;
   // Or on windows and births.

@@ -103,7 +103,7 @@ void keep_builders_cores(ThreadPlan& plan, const Network& network) {
 
 ThreadPlan ThreadPlan::of_background() const {
   ThreadPlan plan = *this;
-  plan.io_threads = 0;
+  plan.io_threads = plan.lent_cores = 0;
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
   plan.keeps_time = false;
   plan.name = "skein-ahead";
@@ -113,9 +113,10 @@ ThreadPlan ThreadPlan::of_background() const {
 ThreadPlan ThreadPlan::of_front() const {
   ThreadPlan plan = *this;
   plan.workers = 1;
-  plan.io_threads = std::max(io_threads, 1U) - 1;
+  plan.io_threads = std::max(io_threads, 1U) - 1 + lent_cores;
   plan.own_cores.erase(plan.own_cores.begin(),
                        plan.own_cores.begin() + std::ssize(of_background().own_cores));
+  for (unsigned lent = 1; lent <= lent_cores; ++lent) plan.own_cores.push_back(own_cores[workers - lent]);
   return plan;
 }
 
@@ -206,6 +207,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.steers = edge_threads > std::clamp(plan.threads(), 2U, kMostUnsteered);
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill);
+  if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
+    plan.lent_cores =
+        std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
   plan.polls_if_busy = !plan.own_cores.empty() && is_free;
   return plan;
 }

@@ -28,6 +28,9 @@ struct ThreadPlan {
   const char* name = kForwardingThreadName;
   unsigned workers = 1;
   unsigned io_threads = 0;  // Further threads, which start with no slab.
+  // With a lead: so many of the last workers give their cores to the edge while it needs them. The front has
+  // a thread on each, and those are the last of its io_threads.
+  unsigned lent_cores = 0;
   unsigned edge_shares = 1;
   Cores own_cores;          // One for each of its threads, or empty if they share cores with everything else.
   Cores may_move_to;        // If there are any, its threads only start on their own cores.
