@@ -1,5 +1,7 @@
 #include "dataplane/engine/front_desk.hh"
 
+#include <algorithm>
+
 #include "base/huge_array.hh"
 #include "model/routing/next_hop.hh"
 
@@ -123,12 +125,14 @@ void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached,
   packet.is_rough |= my_.lead.holes.has(reached);
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
+  packet.is_rough |= std::ranges::binary_search(hot_->shed, number);
   packet.is_rough |= cold_satellites_[number].pass(epoch_->satellite_limiter(router), packet.entry.bytes,
                                                    reached, wait, my_.buckets.routers()[number].busy_until);
 }
 
 void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, Ticks wait) {
   if (hot_->links[link] != 0) return;
+  packet.is_rough |= std::ranges::binary_search(hot_->shed, bucket_of_link(my_.network, link));
   packet.is_rough |= cold_link(link).pass(epoch_->link_limiter(link), packet.entry.bytes, enters, wait,
                                           my_.buckets.link_busy_until(link));
 }

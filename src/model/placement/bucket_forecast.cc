@@ -1,6 +1,7 @@
 #include "model/placement/bucket_forecast.hh"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/placement/load_forecast.hh"
 #include "model/traffic/gaps.hh"
@@ -56,17 +57,29 @@ void BucketForecast::update(const Slot& slot, RunTime start, RunTime end) {
 
   offers_.assign(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())), {});
   passages_.clear();
-  const auto pass = [&](uint32_t sample, uint32_t bucket) {
-    const Offer& more = offer_of_sample_[sample];
+  has_forks_ = slot.routes.forks != nullptr;
+  const auto pass = [&](const FlowStep& step, uint32_t bucket) {
+    const Offer& more = offer_of_sample_[step.sample];
     Offer& sum = offers_[bucket];
     sum = {sum.bps + more.bps, sum.bps_variance + more.bps_variance, sum.bits_squared + more.bits_squared};
-    passages_.push_back({sample, bucket});
+    passages_.push_back({step.sample, bucket, step.hop});
   };
   walk_flows(network_, slot, samples_, [&](const FlowStep& step) {
     if (!is_sending_[samples_[step.sample].flow.entry]) return;
-    if (network_.is_satellite(step.at)) pass(step.sample, index_of(step.at));
-    if (step.link != kNoSuchLink) pass(step.sample, bucket_of_link(network_, step.link));
+    if (network_.is_satellite(step.at)) pass(step, index_of(step.at));
+    if (step.link != kNoSuchLink) pass(step, bucket_of_link(network_, step.link));
   });
+}
+
+double BucketForecast::hops_through(std::span<const uint8_t> is_chosen) const {
+  std::vector<uint32_t> counted(samples_.size());  // Each one's hops before this have been, or 0 if none.
+  double sum = 0;
+  for (const auto& [sample, bucket, hop] : passages_) {
+    if (is_chosen[bucket] == 0 && (!has_forks_ || counted[sample] == 0)) continue;
+    const uint32_t before = std::exchange(counted[sample], hop + 1);
+    sum += samples_[sample].packets_per_s * (before == 0 ? 1 : hop + 1 - before);
+  }
+  return sum;
 }
 
 }  // namespace skein

@@ -32,10 +32,13 @@ class BucketForecast {
 
   // The buckets that the sampled flows pass, each flow's in order.
   struct Passage {
-    uint32_t sample = 0, bucket = 0;
+    uint32_t sample = 0, bucket = 0, hop = 0;
   };
   std::span<const Passage> passages() const { return passages_; }
   size_t samples() const { return samples_.size(); }
+  // The hops that packets take in a second from the first of these buckets on their way to the last, or where
+  // routes fork to the way's end.
+  double hops_through(std::span<const uint8_t> is_chosen) const;
 
  private:
   const Network& network_;
@@ -44,6 +47,7 @@ class BucketForecast {
   Offer unseen_;
 
   uint32_t slot_number_ = UINT32_MAX;
+  bool has_forks_ = false;
   std::vector<bool> is_sending_;  // For each entry.
   std::vector<Offer> offers_;
   std::vector<Passage> passages_;

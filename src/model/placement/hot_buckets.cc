@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 #include "model/topology/link_rates.hh"
@@ -34,7 +35,7 @@ void keep_reached(std::span<const BucketForecast::Passage> passages, size_t samp
   std::vector<uint8_t> is_reached = is_hot;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     std::vector<uint8_t> has_passed_one(samples);
-    for (const auto& [sample, bucket] : passages) {
+    for (const auto& [sample, bucket, hop] : passages) {
       if (is_reached[bucket] != 0) {
         has_passed_one[sample] = 1;
       } else if (has_passed_one[sample] != 0 && is_candidate[bucket] != 0) {
@@ -69,9 +70,9 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
   forecast_.update(*epoch.slot, epoch.start, epoch.end);
   carry_over(*epoch.slot);
 
-  Marks is_hot(hot_until_.size(), is_all_hot_ ? 1 : 0);
-  mark_on_paths(epoch, is_hot);
-  mark_off_paths(epoch, is_hot);
+  Marks on_paths(hot_until_.size(), is_all_hot_ ? 1 : 0);
+  mark_on_paths(epoch, on_paths);
+  const Marks is_hot = is_all_hot_ ? on_paths : fit_front(epoch, on_paths);
 
   HotBuckets chosen;
   for (uint32_t bucket = 0; bucket < is_hot.size(); ++bucket) {
@@ -80,6 +81,7 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
       hot_until_[bucket] =
           epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
     }
+    if (on_paths[bucket] > is_hot[bucket]) chosen.shed.push_back(bucket);
     const bool is_satellite = bucket < network_.satellites();
     (is_satellite ? chosen.satellites : chosen.links).push_back(hot_until_[bucket] > epoch.start ? 1 : 0);
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
@@ -141,24 +143,54 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
   }
 }
 
-// Without a list of pairs, any of these may be on a new pair's path. With one, they matter only to the
-// packets that the front carries from one hot bucket to another.
-void HotChooser::mark_off_paths(const Epoch& epoch, Marks& is_hot) const {
-  Marks is_busy(is_hot.size());
+// Those that the background alone may fill.
+HotChooser::Marks HotChooser::find_busy(const Epoch& epoch) const {
+  Marks is_busy(hot_until_.size());
   for (uint32_t bucket = 0; bucket < is_busy.size(); ++bucket) {
     const Offer& offer = forecast_.offers()[bucket];
     if (offer.bps > 0 && may_fill(offer, 0, limiter_of(epoch, bucket))) is_busy[bucket] = 1;
   }
-  if (!network_.scenario().talking_pairs.empty()) {
-    Marks is_copied_at = is_hot;
-    for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) {
-      if (hot_until_[bucket] > epoch.start) is_copied_at[bucket] = 1;
-    }
-    keep_reached(forecast_.passages(), forecast_.samples(), is_copied_at, is_busy);
-    const std::vector backwards(forecast_.passages().rbegin(), forecast_.passages().rend());
-    keep_reached(backwards, forecast_.samples(), is_hot, is_busy);
+  return is_busy;
+}
+
+// Off the known paths, a busy bucket matters only to the packets that the front carries from one hot bucket
+// to another.
+HotChooser::Marks HotChooser::keep_between(const Epoch& epoch, const Marks& on_paths, Marks is_busy) const {
+  Marks is_copied_at = on_paths;
+  for (size_t bucket = 0; bucket < on_paths.size(); ++bucket) {
+    if (hot_until_[bucket] > epoch.start) is_copied_at[bucket] = 1;
   }
-  for (size_t bucket = 0; bucket < is_hot.size(); ++bucket) is_hot[bucket] |= is_busy[bucket];
+  keep_reached(forecast_.passages(), forecast_.samples(), is_copied_at, is_busy);
+  const std::vector backwards(forecast_.passages().rbegin(), forecast_.passages().rend());
+  keep_reached(backwards, forecast_.samples(), on_paths, is_busy);
+  return is_busy;
+}
+
+// Without a list of pairs, any busy bucket may be on a new pair's path. If the front has no room for them
+// all, those go first, and then the busiest on the paths.
+HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, Marks on_paths) const {
+  const auto with_paths = [&](Marks others) {
+    std::ranges::transform(others, on_paths, others.begin(), std::bit_or{});
+    return others;
+  };
+  const auto fits = [&](const Marks& is_hot) { return forecast_.hops_through(is_hot) <= kMostFrontHops; };
+  const Marks is_busy = find_busy(epoch);
+  if (network_.scenario().talking_pairs.empty()) {
+    if (Marks all = with_paths(is_busy); fits(all)) return all;
+  }
+  std::vector<std::pair<float, uint32_t>> by_load;
+  for (uint32_t bucket = 0; bucket < on_paths.size(); ++bucket) {
+    if (on_paths[bucket] != 0) by_load.emplace_back(forecast_.offers()[bucket].bps, bucket);
+  }
+  std::ranges::sort(by_load);
+  while (true) {
+    // That search is slow, and cannot help if these alone are too many.
+    if (fits(on_paths)) {
+      if (Marks needed = with_paths(keep_between(epoch, on_paths, is_busy)); fits(needed)) return needed;
+    }
+    for (const size_t kept = by_load.size() * 3 / 4; by_load.size() > kept; by_load.pop_back())
+      on_paths[by_load.back().second] = 0;
+  }
 }
 
 void HotChooser::carry_over(const Slot& slot) {

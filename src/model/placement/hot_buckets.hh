@@ -12,10 +12,15 @@ namespace skein {
 // A real packet that meets more backlog than this at a cold bucket is rough.
 inline constexpr Nanos kNoticeableWait = std::chrono::microseconds{250};
 
+// The most synthetic hops in a second that are chosen for the front, unless every bucket is to be hot. They
+// take about half of its one thread. It is a fixed number, so that a replay on any machine chooses the same.
+inline constexpr double kMostFrontHops = 20e6;
+
 // One epoch's. By satellite, and by link of the epoch's slot.
 struct HotBuckets {
   std::vector<uint8_t> satellites, links;          // 1 if hot.
   std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate. Under 1.
+  std::vector<uint32_t> shed;  // The buckets on known paths that the front has no room for, in order.
 
   bool operator==(const HotBuckets&) const = default;
 };
@@ -41,7 +46,9 @@ class HotChooser {
   bool is_managed(const Epoch& epoch, uint32_t bucket) const;
   bool may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const;
   void mark_on_paths(const Epoch& epoch, Marks& is_hot) const;
-  void mark_off_paths(const Epoch& epoch, Marks& is_hot) const;
+  Marks find_busy(const Epoch& epoch) const;
+  Marks keep_between(const Epoch& epoch, const Marks& on_paths, Marks is_busy) const;
+  Marks fit_front(const Epoch& epoch, Marks on_paths) const;
   void carry_over(const Slot& slot);
 
   const Network& network_;

@@ -143,6 +143,20 @@ TEST(HotBuckets, OffTheListedPathsAreOnlyThoseBetweenTwoOthers) {
   EXPECT_THAT(HotRing(pairs + load(1, 3, 90) + load(3, 6, 90)).next(), ElementsAre(1, 5));
 }
 
+// In packets of 64 B, each 1,000 Mbit/s takes 2 M hops a second at each link that it fills.
+TEST(HotBuckets, AreNoMoreThanTheFrontCanForward) {
+  const auto hot_with = [](int mbps, const std::vector<HotRing::Seen>& learnt) {
+    return HotRing(load(0, 1, mbps) + load(2, 3, mbps + 1) + load(4, 7, mbps)).next(learnt);
+  };
+  EXPECT_THAT(hot_with(2000, {}), ElementsAre(0, 2, 4, 5, 6));
+  EXPECT_THAT(hot_with(2100, {}), IsEmpty());
+  EXPECT_THAT(hot_with(2100, {{"e0", "e3"}}), ElementsAre(0, 2));
+
+  HotRing ring{load(0, 1, 6000) + load(2, 3, 6001)};
+  EXPECT_THAT(ring.next({{"e0", "e3"}}), ElementsAre(0));
+  EXPECT_THAT(ring.last->shed, testing::Contains(24 + ring.link_from(2)));
+}
+
 TEST(HotBuckets, AreAllIfAskedOrIfNothingIsToBeCopied) {
   EXPECT_EQ(HotRing("background.hot = \"0 %\"" + load(1, 2, 1)).next().size(), 23U);
   EXPECT_EQ(HotRing("").next().size(), 23U);
