@@ -44,6 +44,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Where eight hosts' time goes](where-eight-hosts-time-goes.md) | Every core-second of four and eight hosts, what each change gained, and the ratios that were missed |
 | [A packed crossing](a-packed-crossing.md) | Workers unpack frames themselves; cache misses, not passes, set the cost |
 | [A cut by traffic](a-cut-by-traffic.md) | METIS makes fewer crossings, and loses by its lookahead |
+| [Regions](regions.md) | A cut by traffic under slack, which beats METIS and grows old in one slot |
+| [Cutting again](cutting-again.md) | Shares by what each host gets done, and why a crowded machine is no slow host |
 | [Slabs in a dense sky](dense-skies.md) | Two ways to wait less, which hardly gained |
 | [What one of many hosts holds](a-hosts-share.md) | Its own rows of the routes and its own links, and why it still follows every flow |
 | [A birth, from its draw to the timing wheel](cheaper-births.md) | One cache line for a flow, births as copies of a pattern, and what is left |

@@ -109,7 +109,7 @@ inline auto fields(LinkLoads& r) { return std::tie(r.start, r.end, r.links, r.fl
 inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
                   r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made, r.stolen_from_threads,
-                  r.lead_left);
+                  r.lead_left, r.task_load);
 }
 inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
 inline auto fields(Takeover& r) { return std::tuple_cat(fields(r.move), std::tie(r.lost, r.back)); }

@@ -1,7 +1,10 @@
 #include "record/host_facts.hh"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
+#include "model/scenario/limits.hh"
 #include "record/late_share.hh"
 #include "record/overloaded.hh"
 
@@ -57,6 +60,27 @@ void absorb_answer(HostFacts& facts, const LoggedAnswer& answer) {
   if (!answer.is_late) return;
   ++facts.answers_late;
   facts.late_answers.add(answer.holds_from);
+}
+
+// Keeps each satellite's last move, which is enough to say where it is.
+void absorb_move(std::vector<Move>& moves, const Move& move) {
+  moves.push_back(move);
+  if (moves.size() % HostFacts::kManyMoves != 0) return;
+  std::set<uint32_t> seen;
+  std::vector<Move> kept;
+  for (; !moves.empty(); moves.pop_back()) {
+    const Move& each = moves.back();
+    bool is_in_run = false;
+    for (uint32_t satellite = index_of(each.first) + std::min(each.count, kMaxRouters);
+         satellite-- > index_of(each.first);) {
+      const bool was_in_run = std::exchange(is_in_run, seen.insert(satellite).second);
+      if (!is_in_run) continue;
+      if (!was_in_run) kept.push_back({each.time, {}, 0, each.from, each.to});
+      kept.back().first = NodeId{satellite};
+      ++kept.back().count;
+    }
+  }
+  moves.assign(kept.rbegin(), kept.rend());
 }
 
 void absorb_waits(HostFacts& facts, const Waits& second) {
@@ -139,7 +163,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Usage& next) { absorb_usage(*this, next); },
                         [&](const Platform& next) { platform = next; },
                         [&](const PeerLoss& loss) { losses.push_back(loss); },
-                        [&](const Move& move) { moves.push_back(move); },
+                        [&](const Move& move) { absorb_move(moves, move); },
                         [&](const Takeover& takeover) { takeovers.push_back(takeover); },
                         [&](const TakenDown& taken) { taken_down.push_back(taken); },
                         [&](const Outvoted& more) { outvoted |= more.hosts; },

@@ -30,7 +30,7 @@ struct Seconds {
 
 // All that the summary needs from one host's records, in a few kilobytes.
 struct HostFacts {
-  static constexpr size_t kMostStalls = 64;
+  static constexpr size_t kMostStalls = 64, kManyMoves = 20'000;
 
   HostId host{};
   Checkpoint latest;
@@ -53,7 +53,7 @@ struct HostFacts {
   Waits waits;       // Summed over the run.
   Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
   Seconds full;      // In which its busiest thread was full.
-  std::vector<Move> moves;
+  std::vector<Move> moves;  // At each multiple of kManyMoves, only every satellite's last stays.
   std::vector<Takeover> takeovers;
   std::vector<TakenDown> taken_down;
   HostSet outvoted = 0;

@@ -12,7 +12,7 @@ Waits& Waits::operator+=(const Waits& later) {
   lead_left = std::min(lead_left, later.lead_left);
   if (later.span <= Nanos{0}) return *this;
   const double weight = to_seconds(later.span) / to_seconds(span + later.span);
-  for (auto load : {&Waits::busiest_load, &Waits::mean_load})
+  for (auto load : {&Waits::busiest_load, &Waits::mean_load, &Waits::task_load})
     this->*load += weight * (later.*load - this->*load);
   for (auto sum :
        {&Waits::span, &Waits::for_workers, &Waits::for_edge, &Waits::for_link_state, &Waits::behind,

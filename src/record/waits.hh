@@ -25,9 +25,10 @@ struct Waits {
   Nanos behind{0};  // How long it was more than kLateAfter behind the clock.
   // The share of `span` for which the scheduler's threads had work.
   double busiest_load = 0, mean_load = 0;
-  Nanos stolen{0};     // By the hypervisor, summed over the host's cores. The engine leaves it 0.
-  Nanos crowded{0};    // How long applications kept its threads from their cores, summed. Likewise.
-  Nanos self_made{0};  // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
+  double task_load = 0;  // Of `mean_load`, what went on tasks: frames, and the edge.
+  Nanos stolen{0};       // By the hypervisor, summed over the host's cores. The engine leaves it 0.
+  Nanos crowded{0};      // How long applications kept its threads from their cores, summed. Likewise.
+  Nanos self_made{0};    // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
   Nanos stolen_from_threads{0};  // Of `stolen`, the most that the scheduler's threads can have lost.
   // The least by which the background was ahead of the clock, if it has a lead. Negative once that is used
   // up.

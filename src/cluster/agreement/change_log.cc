@@ -114,7 +114,7 @@ void ChangeLog::step(Nanos now, Openness openness) {
       const bool must_recover =
           routes_round_losses_ && openness != Openness::kToNothing &&
           (((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0 || must_catch_up(now));
-      if (!must_recover && !has_requests && placement_.empty() && !consensus_.is_awaited()) break;
+      if (!must_recover && !has_requests && move_.placement.empty() && !consensus_.is_awaited()) break;
       propose(now, openness);
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
@@ -144,11 +144,13 @@ void ChangeLog::propose(Nanos now, Openness openness) {
   proposed_at_ = now;
   proposed_overdue_ = overdue_at(now);
   is_holding_ = is_open;
-  const uint64_t not_before = std::max(last_epoch_, asked_.empty() ? 0 : target_.first_for_requests());
+  MoveRequest move = std::exchange(move_, {});
+  const uint64_t not_before =
+      std::max({last_epoch_, move.not_before, asked_.empty() ? 0 : target_.first_for_requests()});
   Proposal proposal{.epoch = is_open ? target_.hold(not_before) : Proposal::kTooLate,
                     .cut_off = all_ & ~kept_,
                     .overdue = proposed_overdue_,
-                    .placement = std::exchange(placement_, {}),
+                    .placement = std::move(move.placement),
                     .can_store = target_.can_store(),
                     .is_ending = openness != Openness::kToAll,
                     .spare = target_.spare_time(),

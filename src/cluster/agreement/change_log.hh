@@ -11,6 +11,11 @@
 
 namespace skein {
 
+struct MoveRequest {
+  std::vector<HostId> placement;  // Each satellite's host.
+  uint64_t not_before = 0;        // An epoch. Every later change waits for it too.
+};
+
 // A change is sound, but the run would be over before it could hold.
 class TooLate : public std::exception {};
 
@@ -77,7 +82,7 @@ class ChangeLog {
   // `answer` is called once, from step() or the destructor.
   void request(ChangeRequest request, Answer answer);
   // It is made only by a majority, if every host that is up takes part, and it names no other.
-  void ask_to_move(std::vector<HostId> placement) { placement_ = std::move(placement); }
+  void ask_to_move(MoveRequest move) { move_ = std::move(move); }
   // It needs no majority, since nobody is told that it holds. Each side of a partition has its own
   // controller.
   void ask_to_steer(LoggedAnswer answer) { steering_ = std::move(answer); }
@@ -138,7 +143,7 @@ class ChangeLog {
   std::deque<uint64_t>
       unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.
   std::map<uint64_t, HostSet> losses_to_confirm_;  // By decision: all that were down after it.
-  std::vector<HostId> placement_;                  // To be proposed.
+  MoveRequest move_;                               // To be proposed.
   std::optional<LoggedAnswer> steering_;           // Likewise.
   std::deque<Waiting> asked_, proposed_, decided_;
 };

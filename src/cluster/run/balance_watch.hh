@@ -2,8 +2,11 @@
 
 #include <future>
 
+#include "cluster/agreement/change_log.hh"
 #include "cluster/protocol/protocol.hh"
+#include "cluster/run/shard.hh"
 #include "model/placement/balancer.hh"
+#include "model/placement/recutter.hh"
 
 namespace skein {
 
@@ -11,21 +14,33 @@ namespace skein {
 // run's thread.
 class BalanceWatch {
  public:
-  BalanceWatch(const RunPlan& plan, const PlaneCutter& cutter, Circumstances circumstances)
-      : plan_(plan), cutter_(cutter), balancer_(static_cast<unsigned>(plan.hosts.size()), circumstances) {}
+  BalanceWatch(const RunPlan& plan, const ShardLayout& layout, Circumstances circumstances);
 
-  // `placement` holds from `placed_at`, which may be to come. It never waits.
-  std::optional<std::vector<HostId>> look(std::span<const Progress> hosts,
-                                          const std::vector<HostId>& placement, RunTime placed_at);
+  // `placement` holds from `placed_at`, which may be to come. A slot takes `rebuild` to build. It never
+  // waits.
+  std::optional<MoveRequest> look(std::span<const Progress> hosts, const std::vector<HostId>& placement,
+                                  RunTime placed_at, Nanos rebuild);
 
  private:
+  HostSet take_reports(std::span<const Progress> hosts, const std::vector<HostId>& placement,
+                       RunTime placed_at);
+  void search_at_once(const std::vector<HostId>& placement);
+  void search_for_next_cut(const std::vector<HostId>& placement, RunTime soonest);
+  std::optional<MoveRequest> take_found(RunTime soonest);
+
   const RunPlan& plan_;
-  const PlaneCutter cutter_;
+  const ShardLayout& layout_;
+  const bool moves_freely_;
   Balancer balancer_;
   RunTime placed_at_{};
-  HostSet working_ = 0;  // The hosts with satellites from then.
+  HostSet working_ = 0;      // The hosts with satellites from then.
+  Balancer::Advice advice_;  // The latest.
+  bool is_urgent_ = false;   // It should be followed at once.
+  Recutter recutter_;        // The search's, while there is one.
   std::future<std::optional<std::vector<HostId>>> search_;
-  RunTime searched_for_{};  // Its `placed_at`.
+  RunTime searched_for_{};           // Its `placed_at`.
+  RunTime awaited_until_{};          // For a move that has been asked for.
+  RunTime from_{}, until_ = kNever;  // When its cut would be of use.
 };
 
 }  // namespace skein

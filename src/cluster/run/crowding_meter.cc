@@ -25,14 +25,18 @@ std::vector<std::filesystem::path> threads_of(const std::filesystem::path& proce
   return threads;
 }
 
+Nanos wait_for_cores(const std::filesystem::path& thread) {
+  int64_t ran_ns = 0, waited_ns = 0;
+  std::ifstream{thread / "schedstat"} >> ran_ns >> waited_ns;
+  return Nanos{waited_ns};
+}
+
 Nanos forwarding_threads_waited() {
   Nanos sum{0};
   for (const std::filesystem::path& thread : threads_of(kProcesses / "self")) {
     std::string name;
-    int64_t ran_ns = 0, waited_ns = 0;
     std::ifstream{thread / "comm"} >> name;
-    if (name == kForwardingThreadName) std::ifstream{thread / "schedstat"} >> ran_ns >> waited_ns;
-    sum += Nanos{waited_ns};
+    if (name == kForwardingThreadName) sum += wait_for_cores(thread);
   }
   return sum;
 }
@@ -73,6 +77,16 @@ void CrowdingMeter::add_to(std::span<Waits> seconds) {
   const Nanos crowded =
       std::min(rise(waited_, forwarding_threads_waited()), rise(applications_ran_, descendants_ran()));
   for (Waits& second : seconds) second.crowded = crowded / std::ssize(seconds);
+}
+
+Nanos CoreWaitMeter::read() {
+  std::map<std::string, Nanos> before = std::exchange(waited_, {});
+  Nanos longest{0};
+  for (const std::filesystem::path& thread : threads_of(kProcesses / "self")) {
+    const std::string number = thread.filename();
+    longest = std::max(longest, (waited_[number] = wait_for_cores(thread)) - before[number]);
+  }
+  return sum_ += longest;
 }
 
 }  // namespace skein

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <span>
+#include <string>
 
 #include "record/waits.hh"
 
@@ -16,6 +18,17 @@ class CrowdingMeter {
 
  private:
   Nanos waited_{0}, applications_ran_{0};
+};
+
+// How long this process has been held up by waiting for cores.
+class CoreWaitMeter {
+ public:
+  // Adds the wait of whichever thread has waited longest since the last call, and returns the sum.
+  Nanos read();
+
+ private:
+  std::map<std::string, Nanos> waited_;  // By each thread.
+  Nanos sum_{0};
 };
 
 }  // namespace skein

@@ -21,6 +21,8 @@ Effort LocalWork::take_effort() {
   Effort effort = shard_->engine().take_effort();
   if (!peers_.mesh().is_one_machine())
     effort.stolen = stolen_time(plan_.cores.empty() ? affinity_.original() : plan_.cores);
+  else if (plan_.hosts.size() > 1)
+    effort.crowded = core_waits_.read();
   return effort;
 }
 
@@ -38,14 +40,15 @@ bool LocalWork::keep_records(RunTime end) {
 }
 
 // In loose order a host does not wait for a moved plane's queues.
-std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const Progress> hosts) {
+std::optional<MoveRequest> LocalWork::better_placement(std::span<const Progress> hosts) {
   if (plan_.no_moves || !layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
   if (!balance_) {
-    balance_.emplace(plan_, *layout_->placement.cutter,
+    balance_.emplace(plan_, *layout_,
                      Circumstances{plan_.offline || layout_->placement.front, is_light(layout_->demand),
                                    peers_.mesh().is_one_machine()});
   }
-  return balance_->look(hosts, sky_->placement(), sky_->placed_at());
+  return balance_->look(hosts, sky_->placement(), sky_->placed_at(),
+                        shard_->engine().timeline().rebuild_time());
 }
 
 bool LocalWork::record_seconds(RunTime end) {

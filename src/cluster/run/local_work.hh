@@ -62,7 +62,7 @@ class LocalWork final : public RunWork {
   void record(const News::Loss& loss) override;
   void lose(HostId peer) override;
   ChangeTarget& sky() override { return *sky_; }
-  std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
+  std::optional<MoveRequest> better_placement(std::span<const Progress> hosts) override;
 
   // run_control.cc
   bool awaits_controller() override { return control_ && control_->awaits_answer(); }
@@ -115,6 +115,7 @@ class LocalWork final : public RunWork {
   std::optional<BalanceWatch> balance_;
   std::optional<StealMeter> steal_;
   std::optional<CrowdingMeter> crowding_;
+  CoreWaitMeter core_waits_;
   std::optional<std::promise<Nanos>> grace_;  // What apps_ending_ waits for, until it is given.
   std::future<std::vector<AppOutcome>> apps_ending_;
   std::future<void> entry_closing_;

@@ -144,8 +144,8 @@ void RunLife::agree_on_changes() {
   };
   if (openness == Openness::kToAll && rules_.self == lowest_of(~lost_) &&
       std::ranges::all_of(hosts_, agrees)) {
-    if (std::optional<std::vector<HostId>> placement = work_.better_placement(hosts_))
-      changes_.ask_to_move(std::move(*placement));
+    if (std::optional<MoveRequest> move = work_.better_placement(hosts_))
+      changes_.ask_to_move(std::move(*move));
   }
   if (openness == Openness::kToAll) {
     if (std::optional<LoggedAnswer> answer = work_.next_answer(changes_.up(), lost_))

@@ -74,7 +74,7 @@ class RunWork {
   virtual void lose(HostId peer) = 0;
   virtual ChangeTarget& sky() = 0;
   // Given every host's latest Progress, at each step of one host. Returns at once.
-  virtual std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) = 0;
+  virtual std::optional<MoveRequest> better_placement(std::span<const Progress> hosts) = 0;
 
   // Before the start: whether the controller has yet to give its first answer.
   virtual bool awaits_controller() { return false; }

@@ -82,6 +82,10 @@ HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostId host,
   return {workers, speed, has_network};
 }
 
+bool is_cut_again(const RunPlan& plan, const Network& network) {
+  return !plan.replay && !plan.no_moves && (plan.offline || network.scenario().background.has_lead());
+}
+
 }  // namespace
 
 ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
@@ -89,7 +93,8 @@ ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bo
     : network(std::move(scenario)),
       demand(network),
       placement(place(network, demand, plan.hosts,
-                      with_forms(exchange(own_power(*this, plan, host, has_network)), plan))),
+                      with_forms(exchange(own_power(*this, plan, host, has_network)), plan),
+                      is_cut_again(plan, network))),
       threads(
           plan_threads(network, demand, placement,
                        thread_request(network, plan, host, has_network, placement.shares[index_of(host)]))),

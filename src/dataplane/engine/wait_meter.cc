@@ -28,6 +28,7 @@ RunTime WaitMeter::turn(RunTime now) {
   if (last == steady_clock::time_point{}) {
     std::ranges::transform(threads_, busy_before_.begin(), &SchedulerThread::busy_time);
     take_blocked_time();
+    take_task_time();
     spell_.restart(read_times());
     return kNever;
   }
@@ -76,11 +77,19 @@ Nanos WaitMeter::take_blocked_time() {
   return longest;
 }
 
+// Of the mean thread, since the last call.
+Nanos WaitMeter::take_task_time() {
+  Nanos sum{0};
+  for (const SchedulerThread* thread : threads_) sum += thread->task_time();
+  return (sum - std::exchange(tasks_before_, sum)) / std::ssize(threads_);
+}
+
 Nanos& WaitMeter::cause_of_wait(RunTime progress) {
   // A worker needs the epochs that its packets will reach, as well as the present one.
   constexpr Nanos kNeededAhead = std::chrono::milliseconds{12};
   const RunTime edge = watermarks_.edge.satellites.least(), peers = watermarks_.peers.get();
   if (cursor_.peek(progress + kNeededAhead) == nullptr) return present_.for_link_state;
+  if (feed_ != nullptr && feed_->horizon() < progress + kWindow) return present_.for_edge;
   if (std::min(edge, peers) >= progress + kWindow) return present_.for_workers;
   return edge <= peers ? present_.for_edge : present_.for_peer[index_of(watermarks_.hindmost_peer.load())];
 }
@@ -105,6 +114,7 @@ void WaitMeter::close(RunTime time) {
     present_.busiest_load = std::max(present_.busiest_load, load);
     present_.mean_load += load / static_cast<double>(threads_.size());
   }
+  present_.task_load = std::min(to_seconds(take_task_time()) / to_seconds(present_.span), present_.mean_load);
   present_.time = closed_until_ = time;
   const std::lock_guard lock{mutex_};
   closed_.push_back(std::exchange(present_, {}));

@@ -19,7 +19,7 @@ namespace skein {
 // Finds whom a host waits for, by looking a few times a millisecond at what holds back its hindmost worker.
 class WaitMeter final : public Task {
  public:
-  // `feed` is null but for a front.
+  // `feed` is null without a lead. Workers that are a whole lead ahead count as waiting for the edge.
   WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline, const Feed* feed);
 
   // For each of the scheduler's threads, before any starts.
@@ -36,6 +36,7 @@ class WaitMeter final : public Task {
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
   Nanos take_blocked_time();
+  Nanos take_task_time();
   Nanos& cause_of_wait(RunTime progress);
   const HostTimes& read_times();
   void judge_spell(const HostTimes& times);
@@ -48,6 +49,7 @@ class WaitMeter final : public Task {
   EpochCursor cursor_;
   std::vector<const SchedulerThread*> threads_;
   std::vector<Nanos> busy_before_, blocked_before_;
+  Nanos tasks_before_{0};  // Of all the threads.
   std::atomic<std::chrono::steady_clock::time_point> last_look_{};
   RunTime closed_until_{};
   Waits present_;

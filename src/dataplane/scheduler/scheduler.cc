@@ -59,6 +59,7 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
         end - std::exchange(start, end) - std::exchange(slept_, 0ns) - (blocked - blocked_before);
     if (had_work) busy_time_.store(busy_time() + taken, std::memory_order_relaxed);
     if (std::exchange(served_task_, false)) {
+      task_time_.store(task_time() + taken, std::memory_order_relaxed);
       crew_.add_work(std::min(taken, kLongestTurn), sight.now);
     } else if (had_work && setup_.clock != nullptr) {
       crew_.add_other_work(std::min(taken, kLongestTurn), sight.now);

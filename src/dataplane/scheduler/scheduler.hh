@@ -50,6 +50,7 @@ class SchedulerThread {
   void run(std::span<Task* const> tasks, const std::atomic<bool>& finishing);
   // Any thread. How long it has had work so far.
   Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
+  Nanos task_time() const { return task_time_.load(std::memory_order_relaxed); }  // A part of that.
   // Any thread. How long it has been blocked on link state, which is no work.
   Nanos link_state_time() const { return epoch_waits_.total(); }
   // Any thread. They stay 0 offline.
@@ -92,6 +93,7 @@ class SchedulerThread {
   Nanos slept_{0};       // By choice, in this round of its loop.
   AbsenceMeter absences_;
   alignas(64) std::atomic<Nanos> busy_time_{};
+  std::atomic<Nanos> task_time_{};
   EpochWaits epoch_waits_;
 };
 

@@ -192,8 +192,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
-  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
-  if (request.has_network) plan.slabs_each = 1;
+  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work. With
+  // slack they do not.
+  if (request.has_network && !network.scenario().background.has_slack()) plan.slabs_each = 1;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;

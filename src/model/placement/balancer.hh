@@ -15,31 +15,42 @@ class Balancer {
   struct Advice {
     std::vector<double> speeds;     // Each host's. 0 for one that should have no satellites.
     std::vector<Laggard> relieved;  // Those of them that have some now.
+    double occupied = 1;            // The share of the wall time that the busiest host needs.
+    double rate = 1;                // Seconds of the run, a second.
   };
 
-  Balancer(unsigned hosts, Circumstances circumstances);
+  // `shares` are the speeds by which the first cut was made, in any unit.
+  Balancer(std::vector<double> shares, Circumstances circumstances);
 
   void note(HostId host, const Effort& effort);
   // For a move at this time. Until then hosts may be found slow, but their shares are not judged.
   void start_afresh(RunTime time);
 
-  // If some host is short of time, or holds the others up. `working` are those of `hosts` with satellites.
+  // Offline under a heavy load, after every spell. Otherwise, if some host is short of time or holds the
+  // others up. `working` are those of `hosts` with satellites.
   std::optional<Advice> take_advice(HostSet hosts, HostSet working);
 
  private:
+  void follow(const Pace& pace, std::span<const double> measured, HostSet working);
+  double occupied(const Pace& pace, HostId host) const;
   bool is_short_of_time(const Pace& pace, HostSet working) const;
 
   PaceMeter meter_;
   Circumstances circumstances_;
   std::vector<double> speeds_;  // As last measured, with satellites.
+  std::vector<double> shares_;  // The same, changed only by what is beyond doubt.
   std::optional<RunTime> coming_move_;
   size_t rest_ = 0;  // In spells.
 };
 
-// Another placement, if at these speeds it would clearly relieve the busiest host, or if a host with a speed
-// of 0 has satellites.
+// Speeds that are measured once are noisy by about this much.
+inline constexpr double kClearGainByMoving = 1.1;
+
+// Another placement, if at these speeds it would make the busiest host `least_gain` times as fast, or if a
+// host with a speed of 0 has satellites.
 std::optional<std::vector<HostId>> better_placement(const PlaneCutter& cutter,
                                                     std::span<const HostId> host_of,
-                                                    std::span<const double> speeds);
+                                                    std::span<const double> speeds,
+                                                    double least_gain = kClearGainByMoving);
 
 }  // namespace skein

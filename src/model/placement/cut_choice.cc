@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 
 #include "model/placement/plane_groups.hh"
 #include "model/topology/epoch.hh"
@@ -21,9 +22,11 @@ class Judge {
  public:
   Judge(const PlaneSurvey& survey, Strain strain) : survey_(survey), strain_(strain) {}
 
-  // Hosts gain a lookahead with each trip. One works while its frames travel, so the two times overlap.
+  // Hosts gain a lookahead with each trip. One works while its frames travel, so the two times overlap. But a
+  // short lookahead also needs more frames, and hides less of each host's unevenness.
   double time_for(double load, Nanos lookahead) const {
-    const double working = std::max(strain_.busy, kIdleBusy) * load, waiting = waiting_for(lookahead);
+    const double waiting = waiting_for(lookahead);
+    const double working = std::max(strain_.busy, kIdleBusy) * load * (1 + std::min(waiting, 1.0) / 2);
     return std::sqrt(working * working + waiting * waiting);
   }
 
@@ -44,7 +47,9 @@ class Judge {
  private:
   static constexpr double kIdleBusy = 0.02;
 
-  double waiting_for(Nanos lookahead) const { return to_seconds(strain_.trip) / to_seconds(lookahead); }
+  double waiting_for(Nanos lookahead) const {
+    return to_seconds(strain_.trip) / to_seconds(lookahead + strain_.slack);
+  }
 
   const PlaneSurvey& survey_;
   Strain strain_;
@@ -87,8 +92,15 @@ ChosenCut choose_cut(const PlaneSurvey& survey, std::span<const double> speeds, 
                           [&](const Option& one) { return !leaves_a_host_out(one) && one.waiting < 1; }))
     std::erase_if(options, leaves_a_host_out);
 
+  std::optional<Option> by_traffic;
+  if (strain.slack > Nanos{0} && !survey.traffic.empty()) {
+    by_traffic = {.cutter = {survey, speeds}};
+    judge.set_cut(*by_traffic, by_traffic->cutter.cut());
+  }
+  const double time_by_traffic = by_traffic ? by_traffic->time : INFINITY;
+
   std::ranges::stable_sort(options, {}, &Option::time);
-  const double worth_refining = kMostGainByRefining * options.front().time;
+  const double worth_refining = kMostGainByRefining * std::min(options.front().time, time_by_traffic);
   for (Option& option : std::span{options}.first(std::min(options.size(), kMostRefined))) {
     if (option.time > worth_refining) break;
     Option refined = option;
@@ -96,6 +108,8 @@ ChosenCut choose_cut(const PlaneSurvey& survey, std::span<const double> speeds, 
     if (refined.time <= option.time) option = std::move(refined);
   }
   Option& best = *std::ranges::min_element(options, {}, &Option::time);
+  if (by_traffic && time_by_traffic < best.time)
+    return {std::move(by_traffic->host_of), std::move(by_traffic->cutter)};
   // A host that is short of time is worth a shorter cut.
   constexpr Nanos kLongEnoughToMove = std::chrono::milliseconds{3};
   return {std::move(best.host_of),

@@ -11,6 +11,7 @@ namespace skein {
 struct Strain {
   double busy = 0;  // The share of its time that a host needs for a fair share of the work.
   Nanos trip{0};    // From one host's progress until another acts on it.
+  Nanos slack{0};   // It adds to every lookahead.
 };
 
 struct ChosenCut {
@@ -25,8 +26,9 @@ inline constexpr Nanos kThroughGateway = std::chrono::microseconds{5500};
 Nanos lookahead_of(const PlaneSurvey& survey, std::span<const HostId> host_of);
 
 // Hosts wait for each other by the shortest link that is cut, and to cut only long links can cost balance and
-// crossings. This takes the cut at which the run should be fastest. Every host gets satellites, unless the
-// hosts could then never keep up with the clock. The sky must have a satellite.
+// crossings. This takes the cut at which the run should be fastest: of planes or rows, or with slack by
+// traffic. Every host gets satellites, unless the hosts could then never keep up with the clock. The sky must
+// have a satellite.
 ChosenCut choose_cut(const PlaneSurvey& survey, std::span<const double> speeds, Strain strain);
 
 }  // namespace skein

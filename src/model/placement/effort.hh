@@ -30,12 +30,14 @@ struct Effort {
   Nanos least_lag{0};        // Since the last Effort.
   std::vector<Inflow> from;  // Each host.
   Nanos stolen{0};           // By the hypervisor, summed over the host's cores. The engine leaves it 0.
+  // Where all hosts share a machine: for which some thread of its was waiting for a core. Likewise.
+  Nanos crowded{0};
 };
 
 inline auto fields(Inflow& m) { return std::tie(m.frames, m.gaps_ns, m.least_gap, m.lookaheads); }
 inline auto fields(Effort& m) {
   return std::tie(m.span, m.progress, m.work, m.busy, m.holding, m.stalled, m.behind, m.far_behind,
-                  m.longest_lag, m.least_lag, m.from, m.stolen);
+                  m.longest_lag, m.least_lag, m.from, m.stolen, m.crowded);
 }
 
 }  // namespace skein

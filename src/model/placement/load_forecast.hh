@@ -26,6 +26,9 @@ inline StepWork work_of_step(const Network& network, const Slot& slot, const Flo
   return {step.at, hops + (next == kNoNode ? kDeliveryCost : network.is_satellite(next) ? 0 : kGatewayCost)};
 }
 
+// For each traffic entry, the share of the slot for which it sends. Time after the run's end does not count.
+std::vector<double> sending_shares(const Network& network, const Slot& slot);
+
 // Predicts how much work each satellite will give its worker in a slot, by walking a sample of the flows
 // along their routes. It only steers the balance: no packet's fate depends on it.
 class LoadForecast {

@@ -1,6 +1,8 @@
 #include "model/placement/pace.hh"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace skein {
@@ -13,6 +15,11 @@ double median_of(std::vector<double> values) {
   if (values.empty()) return 0;
   std::ranges::sort(values);
   return values[(values.size() - 1) / 2];
+}
+
+// Of the host's threads.
+Nanos time_needed(const Effort& before, const Effort& after) {
+  return std::max(after.busy - before.busy, after.holding - before.holding);
 }
 
 }  // namespace
@@ -82,8 +89,7 @@ Pace::Host PaceMeter::pace_of(size_t host) const {
     return std::pair{after.work - before.work, to_seconds(after.progress - before.progress)};
   });
   const double cost = usual([](const Effort& before, const Effort& after) {
-    return std::pair{to_seconds(std::max(after.busy - before.busy, after.holding - before.holding)),
-                     after.work - before.work};
+    return std::pair{to_seconds(time_needed(before, after)), after.work - before.work};
   });
   const double late = usual([](const Effort& before, const Effort& after) {
     return std::pair{to_seconds(std::min(after.holding - before.holding, after.behind - before.behind)),
@@ -95,7 +101,28 @@ Pace::Host PaceMeter::pace_of(size_t host) const {
   const double rate = usual([](const Effort& before, const Effort& after) {
     return std::pair{to_seconds(after.progress - before.progress), to_seconds(after.span - before.span)};
   });
-  return {work, work * cost, stalled_share(host), late, stolen_cores, rate};
+  const Effort &first = moments_[moments_.size() - 1 - kFewestSpells][host], &last = moments_.back()[host];
+  const double crowded = to_seconds(last.crowded - first.crowded) / to_seconds(last.span - first.span);
+  return {work, work * cost, stalled_share(host), late, stolen_cores, crowded, doubt_of(host), rate};
+}
+
+// Two standard errors of the time for a piece of work, and all the time in which it waited for cores.
+double PaceMeter::doubt_of(size_t host) const {
+  Nanos needed{0}, crowded{0};
+  const std::vector<double> costs = each_spell(kFewestSpells, [&](const Moment& before, const Moment& after) {
+    const Nanos time = time_needed(before[host], after[host]);
+    const double work = after[host].work - before[host].work;
+    needed += time;
+    crowded += after[host].crowded - before[host].crowded;
+    return work > 0 && time > Nanos{0} ? std::optional{to_seconds(time) / work} : std::nullopt;
+  });
+  if (costs.size() < 2) return INFINITY;
+  const auto count = static_cast<double>(costs.size());
+  const double mean = std::accumulate(costs.begin(), costs.end(), 0.0) / count;
+  double squares = 0;
+  for (const double cost : costs) squares += (cost - mean) * (cost - mean);
+  const double noise = 2 * std::sqrt(squares / (count - 1) / count) / mean;
+  return needed > crowded ? (1 + noise) * to_seconds(needed) / to_seconds(needed - crowded) - 1 : INFINITY;
 }
 
 Pace::Pair PaceMeter::pace_of(size_t a, size_t b) const {
@@ -135,7 +162,8 @@ double PaceMeter::stalled_share(size_t host) const {
   double most = 0;
   for (size_t at = moments_.size() - 1; at > 0; --at) {
     const Effort &before = moments_[at - 1][host], &after = moments_[at][host];
-    spells.emplace_back(after.stalled - before.stalled, after.span - before.span);
+    const Nanos own = (after.stalled - before.stalled) - (after.crowded - before.crowded);
+    spells.emplace_back(std::max(own, Nanos{0}), after.span - before.span);
     if (spells.size() < kFewestSpells) continue;
     std::ranges::sort(spells);
     Nanos stalled{0}, span{0};

@@ -18,7 +18,10 @@ struct Pace {
     double stalled = 0;  // A share of the wall time.
     double late = 0;     // Likewise: behind the clock, and waiting for nothing but its own threads.
     double stolen_cores = 0;
-    double rate = 0;  // Seconds of the run, a second.
+    double crowded =
+        0;             // A share of the wall time. It is no fault of the host's, and `stalled` leaves it out.
+    double doubt = 0;  // `working` may be off by this share.
+    double rate = 0;   // Seconds of the run, a second.
   };
   // Two hosts gain one lookahead with each trip of a frame. So each of these trips, over their lookahead, is
   // the wall time that they need for a second of the run.
@@ -58,6 +61,7 @@ class PaceMeter {
   std::vector<double> each_spell(size_t latest, const Measure& measure) const;
   Pace::Host pace_of(size_t host) const;
   Pace::Pair pace_of(size_t a, size_t b) const;
+  double doubt_of(size_t host) const;
   double stalled_share(size_t host) const;
   double drift_of(size_t host) const;
 

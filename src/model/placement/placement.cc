@@ -10,17 +10,20 @@
 #include "model/placement/cut_choice.hh"
 #include "model/placement/endpoint_placement.hh"
 #include "model/placement/front_placement.hh"
+#include "model/placement/recutter.hh"
 #include "model/scenario/limits.hh"
 
 namespace skein {
 namespace {
 
 // The trips are what hosts with almost no load take offline to gain one lookahead.
-Strain strain_of(const Demand& demand, std::span<const HostPower> powers, double workers) {
+Strain strain_of(const Network& network, const Demand& demand, std::span<const HostPower> powers,
+                 double workers) {
   constexpr Nanos kOnOneMachine = std::chrono::microseconds{600},
                   kBetweenMachines = std::chrono::microseconds{1500};
   return {demand.packets_per_s() / (2 * kPacketsPerWorker * workers),
-          std::ranges::any_of(powers, &HostPower::has_network) ? kBetweenMachines : kOnOneMachine};
+          std::ranges::any_of(powers, &HostPower::has_network) ? kBetweenMachines : kOnOneMachine,
+          network.scenario().background.slack};
 }
 
 void follow_cuts(const Network& network, Placement& placement) {
@@ -40,7 +43,7 @@ void follow_cuts(const Network& network, Placement& placement) {
 }  // namespace
 
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
-                std::span<const HostPower> powers) {
+                std::span<const HostPower> powers, bool is_cut_again) {
   Placement placement{.hosts = static_cast<unsigned>(host_names.size())};
   HostSet slow = 0;
   std::vector<HostId> working;
@@ -74,9 +77,12 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   if (!network.scenario().background.cuts.empty()) return placement;
 
   constexpr unsigned kMostThreads = 8;
-  const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, slots_to_survey(network, demand),
+  placement.speeds = speeds;
+  placement.surveyed = slots_to_survey(network, demand, RunTime{},
+                                       is_cut_again && !is_light(demand) ? kBetweenCuts : Nanos::max());
+  const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, placement.surveyed,
                                            std::min(usable_cores(), kMostThreads));
-  ChosenCut cut = choose_cut(survey, working_speeds, strain_of(demand, powers, total));
+  ChosenCut cut = choose_cut(survey, working_speeds, strain_of(network, demand, powers, total));
   for (HostId& host : cut.host_of) host = working[index_of(host)];
   std::vector<double> work = cut.for_moves.loads(cut.host_of, speeds);
   for (size_t host = 0; host < work.size(); ++host) work[host] *= speeds[host];

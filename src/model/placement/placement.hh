@@ -29,13 +29,16 @@ struct Placement {
   std::optional<HostId> front;  // With a lead. It has every endpoint.
   // Of the work, that each host should be ready for: what it was given, and at least what its speed is worth.
   std::vector<double> shares;
+  std::vector<double> speeds;                     // By which the first cut was made.
+  std::vector<uint64_t> surveyed;                 // The first epochs of the slots that it was made for.
   std::optional<PlaneCutter> cutter;              // With more than one host, unless the scenario has cuts.
   std::map<uint64_t, std::vector<HostId>> moves;  // The scenario's later cuts, by their first epochs.
 };
 
-// Without `powers` the hosts are alike. Throws InputError if an endpoint asks for a host that is not in
-// `host_names`, or if the scenario's cuts need more hosts.
+// Without `powers` the hosts are alike. A heavy load that `is_cut_again` as the run goes on is cut for its
+// start. Throws InputError if an endpoint asks for a host that is not in `host_names`, or if the scenario's
+// cuts need more hosts.
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
-                std::span<const HostPower> powers = {});
+                std::span<const HostPower> powers = {}, bool is_cut_again = false);
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "model/placement/deal.hh"
 #include "model/placement/plane_survey.hh"
 
 namespace skein {
@@ -12,17 +13,12 @@ namespace skein {
 // host gets a group if there are enough.
 class PlaneCutter {
  public:
-  // Satellites that share a host.
-  struct Group {
-    std::vector<double> work;  // For each slot.
-    double mean = 0;
-    // The groups that it trades packets with, and what parting from each would cost either host.
-    std::vector<std::pair<uint32_t, double>> partners;
-    std::vector<uint32_t> linked;  // The groups that it has links to.
-  };
-
   // `group_of` is from group_satellites(), and not empty.
   PlaneCutter(const PlaneSurvey& survey, std::vector<uint32_t> group_of, std::span<const double> speeds);
+  // By traffic: each satellite is a group, and any link may be cut. The survey must have some traffic.
+  PlaneCutter(const PlaneSurvey& survey, std::span<const double> speeds);
+  // The same, for another survey's load.
+  PlaneCutter with(const PlaneSurvey& survey) const;
 
   size_t groups() const { return groups_.size(); }
   uint32_t group_of(uint32_t satellite) const { return group_of_[satellite]; }
@@ -44,8 +40,8 @@ class PlaneCutter {
   std::vector<uint32_t> hosts_of_groups(std::span<const HostId> host_of) const;
 
   std::vector<double> speeds_;
-  bool has_traffic_;
-  std::vector<Group> groups_;
+  bool has_traffic_, is_by_traffic_ = false;
+  std::vector<SatelliteGroup> groups_;
   std::vector<uint32_t> group_of_;  // For each satellite.
 };
 

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <unordered_map>
 
 #include "base/random.hh"
-#include "model/placement/load_forecast.hh"
+#include "model/placement/load_surveyor.hh"
 #include "model/timeline/build_ahead.hh"
-#include "model/timeline/slot_builder.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -66,78 +64,21 @@ std::vector<PlaneSurvey::Neighbours> find_neighbours(const Network& network,
   return neighbours;
 }
 
-class LoadSurveyor {
- public:
-  LoadSurveyor(const Network& network, const Demand& demand, unsigned threads)
-      : network_(network),
-        samples_(sample_flows(demand, kSamples)),
-        builder_(network, {.threads = threads, .routes = false}) {}
-
-  // Handovers that depend on the slot before are not those of the run, but they load the planes alike.
-  std::vector<double> work_at(uint64_t epoch) {
-    network_.positions(epoch, at_start_);
-    network_.positions(network_.calendar().stretch_end(epoch), at_end_);
-    const std::shared_ptr<const Slot> slot = builder_.build(epoch, at_start_, at_end_);
-    check_timeline_fits(network_, {}, size_of(network_, *slot));
-    std::vector<double> work(network_.satellites());
-    builder_.route_in_parts([&](ColumnRange columns) { walk(*slot, columns, work); });
-    ++slots_;
-    return work;
-  }
-
-  std::vector<PlaneSurvey::Traffic> mean_traffic() const {
-    std::vector<PlaneSurvey::Traffic> traffic;
-    traffic.reserve(traffic_.size());
-    for (const auto& [ends, packets_per_s] : traffic_)
-      traffic.push_back(
-          {static_cast<uint32_t>(ends >> 32), static_cast<uint32_t>(ends), packets_per_s / slots_});
-    std::ranges::sort(traffic, {}, [](const PlaneSurvey::Traffic& pair) {
-      return std::pair{pair.a, pair.b};
-    });
-    return traffic;
-  }
-
- private:
-  static constexpr uint32_t kSamples = 24'000;
-  // Any worker may draw a packet's birth, but only one on its first satellite's host.
-  static constexpr double kBirthCost = 1;
-
-  void walk(const Slot& slot, ColumnRange columns, std::vector<double>& work) {
-    std::vector<uint32_t> last_satellite(samples_.size());
-    const auto visit = [&](const FlowStep& step) {
-      const double packets_per_s = samples_[step.sample].packets_per_s;
-      const StepWork done = work_of_step(network_, slot, step);
-      if (done.satellite == kNoNode) return;
-      const uint32_t here = index_of(done.satellite);
-      work[here] += packets_per_s * (done.hops + (step.hop == 0 ? kBirthCost : 0));
-      const uint32_t before = std::exchange(last_satellite[step.sample], here);
-      if (step.hop > 0 && before != here)
-        traffic_[uint64_t{std::min(before, here)} << 32 | std::max(before, here)] += packets_per_s;
-    };
-    walk_flows(network_, slot, samples_, visit, columns);
-  }
-
-  const Network& network_;
-  std::vector<SampledFlow> samples_;
-  SlotBuilder builder_;
-  std::vector<Vec3> at_start_, at_end_;
-  std::unordered_map<uint64_t, double> traffic_;
-  unsigned slots_ = 0;
-};
-
 }  // namespace
 
-std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& demand) {
+std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& demand, RunTime start,
+                                      Nanos most) {
   // Processor time: for a packet's whole way, and the share of the run's that the survey may take.
   constexpr double kPacketS = 200e-9, kShare = 0.01, kMostS = 2, kMostSlots = 32;
   if (demand.empty()) return {};
   const RunTime end{network.scenario().duration};
   RunTime from = end, until{};
   for (const Traffic& traffic : network.scenario().traffic) {
-    from = std::min(from, traffic.start);
+    if (traffic.stop > start) from = std::min(from, std::max(traffic.start, start));
     until = std::max(until, std::min(traffic.stop, end));
   }
-  const Nanos length = std::max(until - from, Nanos{0});
+  if (start > RunTime{} && from >= std::min(until, start + most)) return {};
+  const Nanos length = std::clamp(until - from, Nanos{0}, most);
   const double budget_s = std::min(kShare * kPacketS * demand.packets_per_s() * to_seconds(length), kMostS);
   const auto count = static_cast<int64_t>(std::clamp(budget_s / slot_cpu_seconds(network), 1.0, kMostSlots));
   std::vector<uint64_t> epochs;
@@ -157,9 +98,7 @@ PlaneSurvey survey_planes(const Network& network, const Demand& demand, unsigned
     survey.plane_of.insert(survey.plane_of.end(), size, plane++);
   survey.neighbours = find_neighbours(network, survey.plane_of);
   if (epochs.empty()) return survey;
-  LoadSurveyor surveyor{network, demand, threads};
-  for (const uint64_t epoch : epochs) survey.work.push_back(surveyor.work_at(epoch));
-  survey.traffic = surveyor.mean_traffic();
+  LoadSurveyor{network, demand, threads}.survey(epochs, survey);
   return survey;
 }
 

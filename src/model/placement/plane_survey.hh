@@ -28,9 +28,10 @@ struct PlaneSurvey {
   std::vector<Neighbours> neighbours;  // The shortest first.
 };
 
-// The first epochs of some slots, spread over the time in which there is traffic. A longer or heavier run
-// repays more of them.
-std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& demand);
+// The first epochs of some slots, spread over the time in which there is traffic: at most `most` of it, from
+// `start` on. A longer or heavier run repays more of them.
+std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& demand, RunTime start = {},
+                                      Nanos most = Nanos::max());
 
 // In a sky with too few planes for `hosts`, arcs of planes stand for planes. Throws InputError if the route
 // tables cannot fit in memory.

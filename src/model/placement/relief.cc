@@ -23,7 +23,10 @@ constexpr double kClearGain = 1.1;
 
 // Frames also wait for a host that stands still, which says nothing of the network.
 double trip_between(const Pace& pace, HostId a, HostId b) {
-  const bool stalls = pace.hosts[index_of(a)].stalled + pace.hosts[index_of(b)].stalled > kOftenStalled;
+  const auto still = [&](HostId host) {
+    return pace.hosts[index_of(host)].stalled + pace.hosts[index_of(host)].crowded;
+  };
+  const bool stalls = still(a) + still(b) > kOftenStalled;
   return stalls ? pace.between(a, b).quickest : pace.between(a, b).usual;
 }
 
@@ -144,7 +147,8 @@ class Relief {
 
   std::optional<Laggard> slowest(std::span<const HostId> hosts) const {
     const auto [worst, best] = std::ranges::minmax(hosts, {}, [this](HostId host) { return speed(host); });
-    if (speed(worst) >= kHopelessSpeed * speed(best) || pace_.hosts[index_of(worst)].working < kRoomToSpare)
+    const Pace::Host& own = pace_.hosts[index_of(worst)];
+    if (speed(worst) * (1 + own.doubt) >= kHopelessSpeed * speed(best) || own.working < kRoomToSpare)
       return std::nullopt;
     return Laggard{worst, Laggard::Fault::kSpeed, speed(worst) / speed(best)};
   }

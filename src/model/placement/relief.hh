@@ -11,6 +11,9 @@
 namespace skein {
 
 struct Circumstances {
+  // No real packet waits for a move, and there is work enough to repay one.
+  bool moves_freely() const { return offline && !is_light; }
+
   bool offline = false;
   bool is_light = false;  // Any one host could carry the load.
   // Hosts that share a machine disturb each other, so it takes more to single one out.

@@ -1,6 +1,7 @@
 #include "results/verdict/owners.hh"
 
 #include <algorithm>
+#include <tuple>
 
 #include "results/verdict/names.hh"
 
@@ -54,8 +55,9 @@ void list_satellites(HostSummary& summary, HostId host, const RunHeader& header,
 // A host that is down may have made a move that the others called off.
 void list_owners(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts) {
   const auto witness = std::ranges::max_element(hosts, {}, [&](const HostFacts& host) {
-    return std::pair{index_of(host.host) < summary.hosts.size() && !summary.hosts[index_of(host.host)].down,
-                     host.moves.size() + host.takeovers.size()};
+    return std::tuple{index_of(host.host) < summary.hosts.size() && !summary.hosts[index_of(host.host)].down,
+                      host.takeovers.size(), host.moves.empty() ? RunTime{} : host.moves.back().time,
+                      host.moves.size()};
   });
   const HostFacts none;
   const std::vector<HostSet> owners = list_moves(summary, header, witness == hosts.end() ? none : *witness);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/errors.hh"
 #include "results/verdict/names.hh"
@@ -84,7 +85,8 @@ Json host_json(const HostSummary& host) {
           {"clock_error_ns", host.usage.clock_error.count()}};
 }
 
-Json waits_json(const Waits& waits, std::span<const HostSummary> hosts) {
+Json waits_json(const Waits& waits, const Summary& summary) {
+  const std::vector<HostSummary>& hosts = summary.hosts;
   Json peers = Json::object();
   for (size_t peer = 0; peer < std::min<size_t>(hosts.size(), kMaxHosts); ++peer)
     if (waits.for_peer[peer] > Nanos{0}) peers[hosts[peer].name] = waits.for_peer[peer].count();
@@ -99,6 +101,7 @@ Json waits_json(const Waits& waits, std::span<const HostSummary> hosts) {
             {"busiest_load", rounded(waits.busiest_load)},
             {"mean_load", rounded(waits.mean_load)},
             {"stolen_ns", waits.stolen.count()}};
+  if (summary.part_format > 8) json["task_load"] = rounded(waits.task_load);
   if (waits.has_lead()) json["least_lead_left_ns"] = waits.lead_left.count();
   return json;
 }
@@ -150,6 +153,8 @@ void add_counts(Json& json, const Summary& summary) {
     json["lumps"].push_back(
         {{"of", one.name}, {"packets", one.packets}, {"wait_ns", one.wait.count()}, {"loss", one.loss}});
   if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
+  if (summary.part_format > 8 && summary.hosts.size() > 1)
+    json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
@@ -261,7 +266,7 @@ std::string to_json(const Summary& summary) {
   json["hosts"] = Json::array();
   for (const HostSummary& host : summary.hosts) {
     json["hosts"].push_back(host_json(host));
-    if (summary.part_format > 2) json["hosts"].back()["waits"] = waits_json(host.waits, summary.hosts);
+    if (summary.part_format > 2) json["hosts"].back()["waits"] = waits_json(host.waits, summary);
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }

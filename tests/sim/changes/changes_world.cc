@@ -25,7 +25,7 @@ class ChangesWorld {
     }
     for (uint32_t moves = simulation.below(4); moves > 0; --moves) {
       simulation.after(1s * simulation.below(4) + simulation.between(0ms, 5ms), [this] {
-        hosts_.front().log->ask_to_move({any_host().self});
+        hosts_.front().log->ask_to_move({{any_host().self}});
         step(hosts_.front());
       });
     }

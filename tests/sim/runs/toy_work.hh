@@ -33,9 +33,9 @@ class ToyWork final : public RunWork {
   void record(const News::Loss& loss) override;
   void lose(HostId /*peer*/) override {}
   ToySky& sky() override { return sky_; }
-  std::optional<std::vector<HostId>> better_placement(std::span<const Progress> /*hosts*/) override {
+  std::optional<MoveRequest> better_placement(std::span<const Progress> /*hosts*/) override {
     if (!simulation_.chance(0.01)) return std::nullopt;
-    return std::vector{static_cast<HostId>(simulation_.below(hosts_))};
+    return MoveRequest{{static_cast<HostId>(simulation_.below(hosts_))}};
   }
   void stop_traffic(RunTime time) override { traffic_ends_ = time; }
   void stop_applications() override;

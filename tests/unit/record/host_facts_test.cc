@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.hh"
+
 namespace skein {
 namespace {
 
@@ -23,6 +25,24 @@ TEST(HostFacts, ANoticeIsLateOnlyIfItWasDueWithinTheRun) {
 }
 
 TEST(HostFacts, AStoredPartKeepsItsCountOfLateNotices) { EXPECT_EQ(notices_that_count(4, RunTime{3s}), 3U); }
+
+TEST(HostFacts, KeepFewMovesOfALongRunButStillKnowWhereEachSatelliteIs) {
+  HostFacts facts;
+  std::vector<HostId> host_of(500), told(500);
+  Random random{1};
+  for (size_t step = 0; step < 3 * HostFacts::kManyMoves; ++step) {
+    // The later moves leave the first satellites alone.
+    const uint32_t first = step < 100 ? random.below(50) : 40 + random.below(450),
+                   count = 1 + random.below(10);
+    const auto to = static_cast<HostId>(random.below(8));
+    std::fill_n(host_of.begin() + first, count, to);
+    facts.absorb(Move{RunTime{Nanos{step}}, NodeId{first}, count, HostId{}, to});
+  }
+  EXPECT_LT(facts.moves.size(), HostFacts::kManyMoves);
+  EXPECT_TRUE(std::ranges::is_sorted(facts.moves, {}, &Move::time));
+  for (const Move& move : facts.moves) std::fill_n(told.begin() + index_of(move.first), move.count, move.to);
+  EXPECT_EQ(told, host_of);
+}
 
 }  // namespace
 }  // namespace skein

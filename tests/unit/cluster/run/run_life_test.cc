@@ -60,9 +60,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   void record(const News::Loss& /*loss*/) override {}
   void lose(HostId /*peer*/) override {}
   ChangeTarget& sky() override { return *this; }
-  std::optional<std::vector<HostId>> better_placement(std::span<const Progress> /*hosts*/) override {
-    return {};
-  }
+  std::optional<MoveRequest> better_placement(std::span<const Progress> /*hosts*/) override { return {}; }
   bool awaits_controller() override { return awaits_controller_; }
   void steer(const LoggedAnswer& /*answer*/, uint64_t /*epoch*/) override {}
   void move(const std::vector<HostId>& /*placement*/, uint64_t /*epoch*/) override {}

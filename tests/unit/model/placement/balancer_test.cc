@@ -18,7 +18,8 @@ class Balancing : public testing::Test {
  protected:
   using Shares = std::vector<double>;
   struct Spell {
-    Shares busy{0.2, 0.2, 0.2}, work{1, 1, 1}, stalled{0, 0, 0}, late{0, 0, 0}, stolen{0, 0, 0};
+    Shares busy{0.2, 0.2, 0.2}, work{1, 1, 1}, stalled{0, 0, 0}, late{0, 0, 0}, stolen{0, 0, 0},
+        crowded{0, 0, 0};
     // Of each host's own link.
     std::vector<Nanos> delay{0ms, 0ms, 0ms}, queueing{0ms, 0ms, 0ms};
     double pace = 1;
@@ -28,7 +29,7 @@ class Balancing : public testing::Test {
   std::optional<Shares> pass(int spells, const Spell& spell) {
     std::optional<Balancer::Advice> advice;
     for (; spells > 0; --spells) {
-      EXPECT_FALSE(advice) << spells << " spells early";
+      EXPECT_FALSE(advice && !is_offline_) << spells << " spells early";
       for (size_t host = 0; host < efforts_.size(); ++host) add(host, spell);
       advice = balancer.take_advice(first_hosts(3), working);
     }
@@ -39,7 +40,13 @@ class Balancing : public testing::Test {
   }
   static auto speeds(const Shares& speeds) { return Optional(Pointwise(DoubleNear(1e-6), speeds)); }
 
-  Balancer balancer{3, {}};
+  // It then advises after every spell.
+  void go_offline(Shares first = {1, 1, 1}) {
+    balancer = Balancer{std::move(first), {.offline = true}};
+    is_offline_ = true;
+  }
+
+  Balancer balancer{{1, 1, 1}, {}};
   HostSet working = first_hosts(3);
 
  private:
@@ -55,6 +62,7 @@ class Balancing : public testing::Test {
     effort.holding += part(spell.stalled[host] + spell.late[host]);
     effort.behind += part(spell.stalled[host] + spell.late[host]);
     effort.stolen += part(spell.stolen[host]);
+    effort.crowded += part(spell.crowded[host]);
     effort.from.resize(3);
     for (size_t peer = 0; peer < 3; ++peer) {
       Inflow& inflow = effort.from[peer];
@@ -69,6 +77,7 @@ class Balancing : public testing::Test {
   }
 
   std::vector<Effort> efforts_{3};
+  bool is_offline_ = false;
 };
 
 TEST_F(Balancing, LeavesUnevenHostsAloneWhileAllHaveRoom) {
@@ -113,7 +122,7 @@ TEST_F(Balancing, TakesAllFromTwoFarHostsThoughEitherAloneWouldStopTheRun) {
 TEST_F(Balancing, MindsNoTripWhileThePaceIsKept) { EXPECT_FALSE(pass(30, {.delay = {0ms, 3500us, 0ms}})); }
 
 TEST_F(Balancing, GivesLessToAHostWhoseFramesQueue) {
-  balancer = Balancer{3, {.offline = true}};
+  go_offline();
   EXPECT_THAT(pass(7, {.busy = {0.6, 0.6, 0.6}, .queueing = {0ms, 2400us, 0ms}, .pace = 2}),
               speeds({1, 0.5, 1}));
 }
@@ -137,12 +146,15 @@ TEST_F(Balancing, TakesAllFromAHostThatLosesCoresThoughEveryHostStalls) {
 }
 
 TEST_F(Balancing, KeepsHostsThatLoseCoresWhileTheOthersHardlyWaitForThem) {
-  balancer = Balancer{3, {.offline = true}};
-  EXPECT_FALSE(pass(30, {.busy = {0.7, 0.7, 0.7}, .stolen = {0.02, 1.1, 1.3}, .pace = 0.4}));
+  go_offline();
+  EXPECT_FALSE(pass(6, {.busy = {0.7, 0.7, 0.7}, .stolen = {0.02, 1.1, 1.3}, .pace = 0.4}));
+  for (int spell = 0; spell < 24; ++spell)
+    EXPECT_THAT(pass(1, {.busy = {0.7, 0.7, 0.7}, .stolen = {0.02, 1.1, 1.3}, .pace = 0.4}),
+                speeds({1, 1, 1}));
 }
 
 TEST_F(Balancing, TakesAllOfflineFromAHostThatLosesCoresWhileTheOthersWait) {
-  balancer = Balancer{3, {.offline = true}};
+  go_offline();
   EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.3}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}), speeds({1, 1, 0}));
 }
 
@@ -159,6 +171,40 @@ TEST_F(Balancing, CallsAHostBackOnlyOnceItIsWellAndTheOthersNeedIt) {
   const Spell well{.busy = {0.8, 0.8, 0}, .work = {1, 1, 0}};
   for (int spell = 0; spell < 24; ++spell) pass(1, well);
   EXPECT_THAT(pass(1, well), speeds({1, 1, 0.5}));
+}
+
+TEST_F(Balancing, BlamesNoHostForWaitingForCoresThatAllShare) {
+  balancer = Balancer{{1, 1, 1}, {.is_light = true, .share_a_machine = true}};
+  EXPECT_FALSE(
+      pass(30, {.busy = {0.01, 0.01, 0.01}, .stalled = {0.02, 0.05, 0.7}, .crowded = {0.1, 0.1, 0.7}}));
+  EXPECT_FALSE(pass(30, {.crowded = {0.1, 0.1, 0.7}, .queueing = {0ms, 0ms, 20ms}, .pace = 0.8}));
+  EXPECT_THAT(pass(4, {.stalled = {0.3, 0.9, 0.3}, .crowded = {0.3, 0.3, 0.3}}), speeds({1, 0, 1}));
+}
+
+TEST_F(Balancing, MovesNothingBetweenHostsThatAreShortOnlyOfCores) {
+  balancer = Balancer{{1, 1, 1}, {.share_a_machine = true}};
+  EXPECT_FALSE(pass(30, {.busy = {0.5, 0.95, 0.6}, .late = {0.3, 0.9, 0.3}, .crowded = {0.3, 0.7, 0.4}}));
+}
+
+TEST_F(Balancing, OfflineFollowsEvenASmallDifferenceThatLasts) {
+  go_offline({1, 0.7, 1});
+  EXPECT_THAT(pass(7, {.busy = {0.9, 0.9, 0.96}}), speeds({1, 1, 0.9375}));
+}
+
+TEST_F(Balancing, OfflineChangesNoShareForNoiseOrAStallOrWhatSlowsAllAlike) {
+  go_offline();
+  EXPECT_FALSE(pass(6, {.busy = {0.6, 0.6, 0.6}}));
+  const auto expect_no_change = [&](const Spell& spell) { EXPECT_THAT(pass(1, spell), speeds({1, 1, 1})); };
+  for (int round = 0; round < 5; ++round) {
+    expect_no_change({.busy = {0.5, 0.7, 0.6}});
+    expect_no_change({.busy = {0.6, 0.5, 0.7}});
+    expect_no_change({.busy = {0.7, 0.6, 0.5}});
+  }
+  expect_no_change({.busy = {0.6, 1, 0.6}, .pace = 0.2});
+  for (int spell = 0; spell < 12; ++spell) expect_no_change({.busy = {0.6, 0.6, 0.6}});
+  for (int spell = 0; spell < 12; ++spell) expect_no_change({.busy = {0.9, 0.9, 0.9}, .pace = 0.3});
+  for (int spell = 0; spell < 12; ++spell)
+    expect_no_change({.busy = {0.7, 0.95, 0.8}, .crowded = {0.3, 0.55, 0.4}, .pace = 0.3});
 }
 
 TEST(BetterPlacement, IgnoresNoiseAndSettlesAfterOneMove) {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "model/placement/placement.hh"
@@ -38,6 +39,19 @@ TEST(CutChoice, LeavesAHostOutOnlyIfTheHostsCouldNotKeepPaceWithIt) {
   EXPECT_THAT(shares_of_a_chain(2ms, 3, 0), ElementsAre(2, 2, 2));
   EXPECT_THAT(shares_of_a_chain(200us, 3, 0), UnorderedElementsAre(5, 1, 0));
   EXPECT_THAT(shares_of_a_chain(1ms, 3, 2), ElementsAre(2, 2, 2));
+}
+
+TEST(CutChoice, GivesUpAFifthOfTheBalanceForThriceTheLookaheadButNotHalf) {
+  // A shell of close planes, and twenty lone ones for each other host.
+  const auto lookahead_for = [](uint32_t planes, size_t hosts) {
+    PlaneSurvey survey{.plane_of = std::vector<uint32_t>(planes + 20 * (hosts - 1))};
+    std::iota(survey.plane_of.begin(), survey.plane_of.end(), 0);
+    survey.work = {std::vector<double>(survey.plane_of.size(), 1)};
+    for (uint32_t plane = 1; plane < planes; ++plane) survey.neighbours.push_back({plane - 1, plane, 1600us});
+    return lookahead_of(survey, choose_cut(survey, std::vector<double>(hosts, 1), {4, 1500us}).host_of);
+  };
+  EXPECT_EQ(lookahead_for(26, 4), kThroughGateway);
+  EXPECT_EQ(lookahead_for(60, 4), 1600us);
 }
 
 // A placement, beside the links of every epoch of its run.
