@@ -18,8 +18,8 @@ constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
 constexpr Nanos kLookEvery = SendTick::kStep;
 // A search lasts 3 s if nobody answers.
 constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
-// Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
-// send one by one. Otherwise it sees the very packets that were sent.
+// Segments that have waited for one tick are joined, as a network card would join them. With no tick, a station
+// sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one by one.
 constexpr size_t kBacklogToJoin = 16;
 // Only a flood of questions leaves so many answers waiting, and one that gets none asks again.
 constexpr size_t kMostAnswers = 1024;
@@ -32,10 +32,10 @@ void prefetch(std::string_view bytes) {
 // These fall on ticks, so that one turn serves both.
 RunTime next_look(RunTime now) { return now + kLookEvery - now.time_since_epoch() % kLookEvery; }
 
-SegmentRun first_run_of(const std::deque<RealHandle>& ready, RunTime overdue_by) {
+SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
   SegmentRun run{ready.front()->bytes()};
-  const bool is_behind = ready.size() >= kBacklogToJoin && ready[kBacklogToJoin - 1]->time <= overdue_by;
-  while (is_behind && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
+  const bool joins = is_on_tick || ready.size() >= kBacklogToJoin;
+  while (joins && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
   }
   if (run.size() < ready.size()) prefetch(ready[run.size()]->bytes());
   return run;
@@ -137,7 +137,7 @@ void Transmitter::send_answers() {
 bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
-  SegmentRun run = first_run_of(ready, due_by - tick_.length());
+  SegmentRun run = first_run_of(ready, tick_.length() > Nanos{0});
   auto [refusal, search, possible_searches] = judge_arrival(place, run.first(), due_by);
   for (const std::shared_ptr<NeighbourSearch>& possible : possible_searches) {
     if (std::ranges::count(searches_, possible) == 0) searches_.push_back(possible);
