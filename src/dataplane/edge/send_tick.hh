@@ -31,10 +31,13 @@ class SendTick {
   // The longest that a packet is kept for it.
   Nanos length() const noexcept { return length_.load(std::memory_order_relaxed); }
   // The last time to send that is not after `time`, and the first that is not before it.
-  RunTime last_by(RunTime time) const noexcept { return floor(time, length()); }
-  RunTime first_from(RunTime time) const noexcept {
+  // Ticks are put off by `phase`.
+  RunTime last_by(RunTime time, Nanos phase = {}) const noexcept { return floor(time - phase, length()) + phase; }
+  RunTime first_from(RunTime time, Nanos phase = {}) const noexcept {
     const Nanos tick = length();
-    return time == kNever || floor(time, tick) == time ? time : floor(time, tick) + tick;
+    if (time == kNever) return kNever;
+    const RunTime last = floor(time - phase, tick) + phase;
+    return last == time ? time : last + tick;
   }
 
  private:

@@ -43,10 +43,11 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
 
 }  // namespace
 
-Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick)
+Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick, Nanos phase)
     : setup_(setup),
       share_(share),
       tick_(tick),
+      phase_(phase),
       hears_of_drops_(kernel_reports_veth_drops()),
       posted_(setup.pool),
       timers_(share.size_among(setup.stations.size())) {
@@ -78,7 +79,7 @@ void Transmitter::finish() {
 }
 
 bool Transmitter::is_called(RunTime now) const noexcept {
-  const bool rests = tick_.length() > Nanos{0} && last_turn() >= tick_.last_by(now);
+  const bool rests = tick_.length() > Nanos{0} && last_turn() >= tick_.last_by(now, phase_);
   return (!rests && posted_.has_packets()) || has_answers_.load(std::memory_order_relaxed) ||
          (due() != kNever && setup_.fence.is_closed());
 }
@@ -89,13 +90,13 @@ RunTime Transmitter::turn(RunTime now) {
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + std::max(kLongestTurn, tick_.length());
-  const bool is_time = tick_.first_from(timers_.first().time) <= now;
+  const bool is_time = tick_.first_from(timers_.first().time, phase_) <= now;
   while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
-  return std::min({tick_.first_from(timers_.first().time), with_untaken_.empty() ? kNever : next_look(now),
+  return std::min({tick_.first_from(timers_.first().time, phase_), with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
 }
 
@@ -197,7 +198,7 @@ RunTime Transmitter::time_handed_over(const PacketSender& sender, RunTime began,
 void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run,
                             RunTime written, std::shared_ptr<NeighbourSearch> search) {
   const RunTime idle_since =
-      std::max(std::exchange(last_written_, written), tick_.first_from(ready.front()->time));
+      std::max(std::exchange(last_written_, written), tick_.first_from(ready.front()->time, phase_));
   if (written - idle_since > kLateAfter / 2) stalled_until_ = written;
   await_taking(place,
                {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written, std::move(search)});
@@ -208,6 +209,7 @@ void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const S
 void Transmitter::await_taking(size_t place, Send send) {
   Destination& destination = destinations_[place];
   if (destination.untaken.empty()) with_untaken_.push_back(place);
+  last_sent_to_ = place;
   ++destination.uncounted;
   destination.untaken.push_back(std::move(send));
 }
@@ -223,10 +225,13 @@ void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>
   ready.pop_front();
 }
 
+// All go through one core's queue, so once that has taken the newest send it has taken them all.
 void Transmitter::record_taken() {
-  std::erase_if(with_untaken_, [this](size_t place) {
+  if (with_untaken_.empty()) return;
+  const bool are_all_taken = !setup_.sandbox.is_steered() || destinations_[last_sent_to_].sender.bytes_waiting() == 0;
+  std::erase_if(with_untaken_, [&](size_t place) {
     Destination& destination = destinations_[place];
-    record_releases(destination, count_taken(place));
+    record_releases(destination, are_all_taken ? destination.untaken.size() : count_taken(place));
     return destination.untaken.empty();
   });
 }
@@ -235,7 +240,6 @@ void Transmitter::record_taken() {
 // one core's queue, and a send counts as waiting for as long as it may be among them.
 size_t Transmitter::count_taken(size_t place) {
   std::deque<Send>& untaken = destinations_[place].untaken;
-  if (!setup_.sandbox.is_steered()) return untaken.size();
   const RunTime now = setup_.clock.now();
   const size_t waiting = destinations_[place].sender.bytes_waiting();
   size_t still_waiting = 0, bytes = 0;

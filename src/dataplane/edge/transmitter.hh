@@ -37,7 +37,7 @@ class Transmitter final : public Task {
 
   // Each station has a sending socket of its own, which this takes from `sandbox`. Packets count against it
   // while they wait in a queue that the station has set up with tc, and must take no room from others.
-  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick);
+  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick, Nanos phase);
 
   // Any thread. The packet is due at packet->time.
   void post(RealHandle packet) noexcept;
@@ -97,6 +97,7 @@ class Transmitter final : public Task {
   const Setup setup_;
   const StationShare share_;
   const SendTick& tick_;
+  const Nanos phase_;  // Of its ticks, so that one thread can serve a share's transmitters in turn.
   const bool hears_of_drops_;  // The kernel says when it drops a send.
   RealQueue posted_;
   BriefMutex answers_mutex_;
@@ -108,6 +109,7 @@ class Transmitter final : public Task {
   RunTime stalled_until_ = RunTime::min();  // When it last ended a long pause with a packet due.
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
+  size_t last_sent_to_ = 0;
   std::vector<size_t> with_untaken_;                        // Places in `destinations_`.
   std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
   RunTime next_search_look_ = RunTime::min();

@@ -21,6 +21,8 @@ TEST(SendTick, KeepsPacketsOnlyWhileTheShareIsBusy) {
 
   tick.count(9 * SendTick::kCountForStep, RunTime{2 * SendTick::kCountFor});
   EXPECT_EQ(tick.first_from(kDue), RunTime{1s + 250us});
+  EXPECT_EQ(tick.first_from(kDue, SendTick::kStep), RunTime{1s + 125us});
+  EXPECT_EQ(tick.last_by(kDue, SendTick::kStep), RunTime{1s - 125us});
 
   tick.count(0, RunTime{3 * SendTick::kCountFor});
   EXPECT_EQ(tick.first_from(kDue), kDue);
