@@ -16,6 +16,18 @@ Ending delivery_of(const RealPacket& packet, RunTime released, uint8_t joined) n
 void Accounts::enter(Entry& entry) noexcept {
   const uint64_t count = ++offered_;
   if (entry.id == PacketId{}) entry.id = packet_id(host_, count);
+  write_entry(entry);
+}
+
+void Accounts::number(std::span<RealHandle> packets) noexcept {
+  uint64_t count = offered_.fetch_add(packets.size());
+  for (const RealHandle& packet : packets) {
+    packet->entry.id = packet_id(host_, ++count);
+    packet->entered_on = host_;
+  }
+}
+
+void Accounts::write_entry(const Entry& entry) noexcept {
   if (!is_fleet(entry.to)) recorder_.write(entry);
 }
 
@@ -59,6 +71,22 @@ void Accounts::expire(const RealPacket& packet) noexcept {
 
 void Accounts::deliver(const RealPacket& packet, RunTime released, uint8_t joined) noexcept {
   close(delivery_of(packet, released, joined));
+}
+
+// A late one is counted at once, so that the late ones never outnumber the delivered.
+void Accounts::Deliveries::add(RealHandle packet, RunTime released, uint8_t joined) noexcept {
+  const Ending ending = delivery_of(*packet, released, joined);
+  if (ending.is_late()) return accounts_.close(ending);
+  accounts_.recorder_.write(ending);
+  accounts_.count_release(released - ending.due);
+  packets_[count_++] = std::move(packet);
+  if (count_ == packets_.size()) settle();
+}
+
+void Accounts::Deliveries::settle() noexcept {
+  if (count_ == 0) return;
+  accounts_.delivered_ += count_;
+  pool_.give_back(std::span{packets_}.first(std::exchange(count_, 0)));
 }
 
 // A lag is a wait on the sender's core, between the kernel's stamp and the ring.

@@ -11,6 +11,29 @@ RealHandle Admission::admit(const Entry& entry, std::string_view bytes) const {
   return packet;
 }
 
+void Admission::Batch::add(const Entry& entry, std::string_view bytes, size_t more) {
+  if (filled_ == taken_) {
+    flush();
+    taken_ = admission_.pool_.take(std::span{packets_}.first(std::min(1 + more, kMost)));
+    if (taken_ == 0) return admission_.accounts_.turn_away(entry);
+  }
+  RealPacket& packet = *packets_[filled_++];
+  packet.entry = entry;
+  bytes.copy(packet.payload.data(), packet.payload.size());
+}
+
+void Admission::Batch::flush() {
+  if (taken_ == 0) return;
+  const std::span taken = std::span{packets_}.first(std::exchange(taken_, 0));
+  const std::span filled = taken.first(std::exchange(filled_, 0));
+  admission_.pool_.give_back(taken.subspan(filled.size()));
+  admission_.accounts_.number(filled);
+  for (RealHandle& packet : filled) {
+    admission_.accounts_.write_entry(packet->entry);
+    links_.enter(std::move(packet));
+  }
+}
+
 RealHandle Admission::admit_answer(const RealPacket& expired, RunTime answered) const {
   const std::string bytes = answer_to(network_, expired);
   if (bytes.empty()) return nullptr;

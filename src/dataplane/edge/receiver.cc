@@ -10,7 +10,6 @@ namespace {
 // A turn empties the ring unless that takes longer, so that one application's burst holds up no release for
 // long. A limit on frames would be one on the share's rate, since a busy thread gives it few turns.
 constexpr Nanos kLongestReading = std::chrono::microseconds{100};
-constexpr uint32_t kFramesPerLookAtClock = 16;
 // Booking is a link's delay ahead of its time, and costs less in batches. A busy share takes half a tick.
 constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
@@ -55,6 +54,10 @@ RunTime Receiver::turn(RunTime now) {
   if (!setup_.fence.is_open(now)) links_.abandon();
   const RunTime entered = receive(now);
   const std::span<RealHandle> landing = links_.advance(entered);
+  for (const RealHandle& packet : landing) {
+    packet->prefetch_fields();
+    __builtin_prefetch(packet->payload.data(), 1);
+  }
   for (RealHandle& packet : landing) transmit(std::move(packet));
   if (setup_.sandbox.is_steered()) tick_.count(landing.size(), now);
   is_behind_.store(is_listening(now) && ring_.has_frame() && !is_far_ahead(), std::memory_order_relaxed);
@@ -76,7 +79,7 @@ RunTime Receiver::receive(RunTime now) {
     next_audit_ = now + kAuditEvery;
   }
   if (reader_.watermark() - kLongestLead <= links_.least_progress()) read_ahead_ = 0;
-  while (!is_far_ahead() && read_ring(kFramesPerLookAtClock, now) &&
+  while (!is_far_ahead() && read_ring(Admission::Batch::kMost, now) &&
          setup_.clock.now() < now + kLongestReading) {
   }
   return reader_.watermark();
@@ -91,12 +94,13 @@ bool Receiver::is_far_ahead() const {
 bool Receiver::read_ring(uint64_t most, RunTime since) {
   for (; most > 0; --most) {
     const std::optional<RingReader::TimedFrame> timed = reader_.next(since);
-    if (!timed) return false;
+    if (!timed) break;
     enter(*timed);
     ring_.pop();
     ++read_ahead_;
   }
-  return true;
+  admitted_.flush();
+  return most == 0;
 }
 
 void Receiver::enter(const RingReader::TimedFrame& timed) {
@@ -115,7 +119,7 @@ void Receiver::enter(const RingReader::TimedFrame& timed) {
     Entry entry = describe_entry(setup_.network, from, bytes, size, timed.sent);
     entry.lag = timed.lag;
     log_.add(entry, ring_.oldest_number());
-    if (RealHandle packet = setup_.admission.admit(entry, bytes)) links_.enter(std::move(packet));
+    admitted_.add(entry, bytes, reader_.count_seen());
   };
   const std::vector<std::string> fragments =
       fragments_for_path(setup_.network, from, frame.packet, frame.bytes);

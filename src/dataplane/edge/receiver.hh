@@ -79,6 +79,7 @@ class Receiver final : public Task {
   std::atomic<RunTime> audited_until_{RunTime{}};
 
   alignas(64) EndpointLinks links_;
+  Admission::Batch admitted_{setup_.admission, links_};
   RingReader reader_;
   RunTime next_audit_{};
   uint64_t read_ahead_ = 0;  // Frames read since the engine was last close behind.

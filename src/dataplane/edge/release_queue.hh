@@ -27,8 +27,7 @@ class ReleaseQueue {
   std::deque<RealHandle>& ready(RunTime now, size_t most) {
     while (ready_.size() < most && !line_.empty() && next_held() <= now) {
       ready_.push_back(pop_held());
-      __builtin_prefetch(&ready_.back()->entry);
-      __builtin_prefetch(ready_.back()->payload.data());
+      ready_.back()->prefetch_fields();
     }
     return ready_;
   }

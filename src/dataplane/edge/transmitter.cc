@@ -4,6 +4,7 @@
 
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/steering.hh"
+#include "base/prefetch.hh"
 
 namespace skein {
 namespace {
@@ -21,13 +22,10 @@ constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // Segments that have waited for one tick are joined, as a network card would join them. With no tick, a station
 // sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one by one.
 constexpr size_t kBacklogToJoin = 16;
+// About what one turn can send.
+constexpr size_t kMostFetched = 96;
 // Only a flood of questions leaves so many answers waiting, and one that gets none asks again.
 constexpr size_t kMostAnswers = 1024;
-
-// A packet has waited for tens of milliseconds, so its bytes have left the cache.
-void prefetch(std::string_view bytes) {
-  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
-}
 
 // These fall on ticks, so that one turn serves both.
 RunTime next_look(RunTime now) { return now + kLookEvery - now.time_since_epoch() % kLookEvery; }
@@ -37,7 +35,6 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
   const bool joins = is_on_tick || ready.size() >= kBacklogToJoin;
   while (joins && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
   }
-  if (run.size() < ready.size()) prefetch(ready[run.size()]->bytes());
   return run;
 }
 
@@ -73,8 +70,9 @@ bool Transmitter::post_answer(NodeId asker, std::string frame) {
 void Transmitter::finish() {
   retire();
   posted_.close([this](RealHandle packet) { keep(std::move(packet)); });
+  Accounts::Deliveries deliveries{setup_.accounts, setup_.pool};
   for (const size_t place : std::exchange(with_untaken_, {}))
-    record_releases(destinations_[place], destinations_[place].untaken.size());
+    record_releases(destinations_[place], destinations_[place].untaken.size(), deliveries);
   abandon();
 }
 
@@ -91,6 +89,7 @@ RunTime Transmitter::turn(RunTime now) {
   if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + std::max(kLongestTurn, tick_.length());
   const bool is_time = tick_.first_from(timers_.first().time, phase_) <= now;
+  if (is_time) fetch_due(now);
   while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
@@ -98,6 +97,19 @@ RunTime Transmitter::turn(RunTime now) {
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
   return std::min({tick_.first_from(timers_.first().time, phase_), with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
+}
+
+// A packet has waited for tens of milliseconds, so it has left the cache. Here a turn's misses overlap.
+void Transmitter::fetch_due(RunTime now) {
+  std::array<const RealPacket*, kMostFetched> due;
+  size_t count = 0;
+  timers_.visit_due(now, [&](size_t place) {
+    for (const RealHandle& packet : destinations_[place].queue.ready(now, SegmentRun::kMostSegments)) {
+      if (count < due.size()) due[count++] = packet.get();
+    }
+    return count < due.size();
+  });
+  for (const RealPacket* const packet : std::span{due}.first(count)) prefetch_all(std::span{packet->bytes()});
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -229,9 +241,10 @@ void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>
 void Transmitter::record_taken() {
   if (with_untaken_.empty()) return;
   const bool are_all_taken = !setup_.sandbox.is_steered() || destinations_[last_sent_to_].sender.bytes_waiting() == 0;
+  Accounts::Deliveries deliveries{setup_.accounts, setup_.pool};
   std::erase_if(with_untaken_, [&](size_t place) {
     Destination& destination = destinations_[place];
-    record_releases(destination, are_all_taken ? destination.untaken.size() : count_taken(place));
+    record_releases(destination, are_all_taken ? destination.untaken.size() : count_taken(place), deliveries);
     return destination.untaken.empty();
   });
 }
@@ -263,7 +276,7 @@ size_t Transmitter::count_in_backlog(size_t place, size_t most) {
   return uncounted = static_cast<uint32_t>(std::clamp(left, 0, static_cast<int32_t>(most)));
 }
 
-void Transmitter::record_releases(Destination& destination, size_t sends) {
+void Transmitter::record_releases(Destination& destination, size_t sends, Accounts::Deliveries& deliveries) {
   for (; sends > 0; --sends, destination.untaken.pop_front()) {
     const Send& send = destination.untaken.front();
     const auto joined = static_cast<uint8_t>(send.packets > 1 ? send.packets : 0);
@@ -271,12 +284,13 @@ void Transmitter::record_releases(Destination& destination, size_t sends) {
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
       const RunTime released = std::min(send.released, std::max(packet.time, setup_.clock.skips_from()));
-      send.search ? send.search->add(packet, released, joined)
-                  : setup_.accounts.deliver(packet, released, joined);
+      if (setup_.pcap != nullptr) {
+        const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
+        setup_.pcap->capture(endpoint, released, packet.bytes());
+      }
       setup_.accounts.note_why_late(packet, stalled_until_, send.written, released);
-      if (setup_.pcap == nullptr) continue;
-      const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
-      setup_.pcap->capture(endpoint, released, packet.bytes());
+      send.search ? send.search->add(packet, released, joined)
+                  : deliveries.add(std::move(destination.unrecorded.front()), released, joined);
     }
   }
 }

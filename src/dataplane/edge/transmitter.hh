@@ -89,7 +89,8 @@ class Transmitter final : public Task {
   void record_taken();
   size_t count_taken(size_t place);
   size_t count_in_backlog(size_t place, size_t most);
-  void record_releases(Destination& destination, size_t sends);
+  void record_releases(Destination& destination, size_t sends, Accounts::Deliveries& deliveries);
+  void fetch_due(RunTime now);
   void follow_searches(RunTime now);
   void refresh(size_t place);
   void abandon();

@@ -50,6 +50,13 @@ FileDescriptor with_ring(FileDescriptor socket, StationShare share, uint32_t sta
   return socket;
 }
 
+// No later load is done before these. ThreadSanitizer refuses fences, and cannot see the kernel's writes anyway.
+void finish_reads() {
+#ifndef __SANITIZE_THREAD__
+  std::atomic_thread_fence(std::memory_order_acquire);
+#endif
+}
+
 FileDescriptor make_spill_file() {
   constexpr std::string_view kAttempt = "make room for frames that wait";
   FileDescriptor file{::memfd_create("skein-frames", MFD_CLOEXEC), kAttempt};
@@ -91,20 +98,21 @@ bool PacketRing::has_come(uint64_t number) const noexcept {
 
 bool PacketRing::has_frame() const noexcept { return has_come(next_); }
 
-// Other cores wrote the frames, so each line is a miss. Here the headers' misses overlap.
+// Other cores wrote the frames, so each line is a miss. Here they overlap.
 uint32_t PacketRing::count_waiting(uint32_t most) noexcept {
-  for (counted_ = next_; counted_ < next_ + most && has_come(counted_);) ++counted_;
-  return static_cast<uint32_t>(counted_ - next_);
+  uint32_t count = 0;
+  while (count < most && has_come(next_ + count)) ++count;
+  for (uint32_t at = 0; at < count; ++at) ring_.prefetch(next_ + at);
+  return count;
 }
 
 uint64_t PacketRing::most_waiting() const noexcept { return tally_.freeing + SharedRing::kSlots - next_; }
 
 bool PacketRing::fetch() {
   if (ring_.has_come(next_)) {
-    if (next_ + 1 < counted_) ring_.prefetch(next_ + 1);
     ring_.copy(next_, oldest_);
-    // A plain load could be done before the copy.
-    if (next_ >= tally_.freeing.fetch_add(0)) return true;
+    finish_reads();
+    if (next_ >= tally_.freeing) return true;
   } else if (next_ >= tally_.freeing) {
     return false;
   }

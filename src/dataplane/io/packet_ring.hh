@@ -66,7 +66,6 @@ class PacketRing {
   SharedRing::Tally& tally_;
   std::optional<RingKeeper> keeper_;
   uint64_t next_ = 0;     // The oldest frame's number.
-  uint64_t counted_ = 0;  // Frames before this are known to have come.
   SharedRing::Slot oldest_{};
   bool has_oldest_ = false;
   std::string spilled_;  // Read from the file, and used up to `spilled_at_`.

@@ -6,7 +6,7 @@ namespace {
 // Two clocks read further apart than this had an interruption between them.
 constexpr Nanos kCleanReading = std::chrono::microseconds{2};
 constexpr int kReadingTries = 4;
-constexpr uint32_t kFramesPerReading = 32;
+constexpr uint32_t kFramesPerReading = 16;
 
 }  // namespace
 

@@ -25,6 +25,8 @@ class RingReader {
 
   // The ring's oldest frame, which the caller then pops. `since` was read before the call.
   std::optional<TimedFrame> next(RunTime since);
+  // At least so many more frames are waiting.
+  uint32_t count_seen() const { return seen_; }
   // No later frame gets an earlier time.
   RunTime watermark() const { return watermark_; }
 

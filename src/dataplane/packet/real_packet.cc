@@ -3,6 +3,7 @@
 #include <netinet/ip.h>
 
 #include <new>
+#include <utility>
 
 namespace skein {
 namespace {
@@ -40,22 +41,53 @@ RealPool::RealPool(uint32_t capacity)
 }
 
 RealHandle RealPool::take() noexcept {
-  for (Top top = top_; top.number != kNoPacket;) {
-    const Top next{below_[top.number].load(std::memory_order_relaxed), top.takes + 1};
-    if (!top_.compare_exchange_weak(top, next)) continue;
-    ++in_use_;
-    return {new (&packets_[top.number]) RealPacket, Return{this}};
+  RealHandle packet;
+  take({&packet, 1});
+  return packet;
+}
+
+// What it reads of the stack holds only if the top is the same afterwards.
+size_t RealPool::take(std::span<Handle> packets) noexcept {
+  Top top = top_;
+  uint32_t count = 0;
+  for (uint32_t rest = kNoPacket; count == 0 || !top_.compare_exchange_weak(top, {rest, top.takes + 1});) {
+    if (top.number == kNoPacket || packets.empty()) return 0;
+    for (count = 0, rest = top.number; count < packets.size() && rest != kNoPacket; ++count) {
+      packets_[rest].prefetch_fields();
+      rest = below_[rest].load(std::memory_order_relaxed);
+    }
   }
-  return nullptr;
+  in_use_ += count;
+  uint32_t number = top.number;
+  for (Handle& packet : packets.first(count)) {
+    packet = {new (&packets_[number]) RealPacket, Return{this}};
+    number = below_[number].load(std::memory_order_relaxed);
+  }
+  return count;
+}
+
+void RealPool::give_back(std::span<Handle> packets) noexcept {
+  if (packets.empty()) return;
+  const uint32_t first = to_number(std::move(packets.front()));
+  uint32_t last = first;
+  for (Handle& packet : packets.subspan(1)) {
+    const uint32_t next = to_number(std::move(packet));
+    below_[std::exchange(last, next)].store(next, std::memory_order_relaxed);
+  }
+  push(first, last, static_cast<uint32_t>(packets.size()));
 }
 
 void RealPool::Return::operator()(RealPacket* packet) const noexcept {
   const auto number = static_cast<uint32_t>(packet - pool->packets_.data());
-  Top top = pool->top_;
+  pool->push(number, number, 1);
+}
+
+void RealPool::push(uint32_t first, uint32_t last, uint32_t count) noexcept {
+  Top top = top_;
   do {
-    pool->below_[number].store(top.number, std::memory_order_relaxed);
-  } while (!pool->top_.compare_exchange_weak(top, {number, top.takes}));
-  --pool->in_use_;
+    below_[last].store(top.number, std::memory_order_relaxed);
+  } while (!top_.compare_exchange_weak(top, {first, top.takes}));
+  in_use_ -= count;
 }
 
 }  // namespace skein

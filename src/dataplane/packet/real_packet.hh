@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -55,6 +56,10 @@ struct alignas(64) RealPacket {
 
   std::array<char, kMtu> payload;  // From the IP header on.
 
+  // Starts to fetch all but the payload, to be written.
+  [[gnu::always_inline]] void prefetch_fields() const {
+    for (const auto* at = reinterpret_cast<const char*>(this); at < payload.data(); at += 64) __builtin_prefetch(at, 1);
+  }
   std::string_view bytes() const { return {payload.data(), entry.bytes}; }
 };
 
@@ -81,6 +86,10 @@ class RealPool {
 
   // Null when all are in use. All fields but the payload are reset.
   Handle take() noexcept;
+  // The same for many, at the price of one. It fills these null handles from the first, and returns how many.
+  size_t take(std::span<Handle> packets) noexcept;
+  // Leaves them null. None may be so already.
+  void give_back(std::span<Handle> packets) noexcept;
   uint32_t in_use() const noexcept { return in_use_; }
   size_t capacity() const noexcept { return packets_.size(); }
 
@@ -98,6 +107,9 @@ class RealPool {
     uint32_t number = 0;
     uint32_t takes = 0;  // Tells a buffer that has been taken and returned from one that has stayed.
   };
+
+  // Of a chain through `below_`.
+  void push(uint32_t first, uint32_t last, uint32_t count) noexcept;
 
   HugeArray<RealPacket> packets_;
   // The free ones are a stack, so that only as many are touched as are ever in use at once.

@@ -42,17 +42,11 @@ class RealQueue {
  private:
   static constexpr uint32_t kEnd = RealPool::kNoPacket, kClosed = kEnd - 1;
 
-  // Another core wrote them. Their misses then overlap with those of the chain.
-  static void prefetch_fields(const RealPacket& packet) {
-    for (const auto* at = reinterpret_cast<const char*>(&packet); at < packet.payload.data(); at += 64)
-      __builtin_prefetch(at, 1);
-  }
-
   template <typename Take>
   void hand_out(uint32_t newest, Take& take) {
     uint32_t oldest = kEnd;
     while (newest != kEnd) {
-      prefetch_fields(pool_[newest]);
+      pool_[newest].prefetch_fields();  // Another core wrote them. Their misses overlap with the chain's.
       const uint32_t older = std::exchange(pool_[newest].next_in_queue, oldest);
       oldest = std::exchange(newest, older);
     }
