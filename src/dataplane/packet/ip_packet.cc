@@ -234,7 +234,16 @@ std::vector<std::string> cut_into_fragments(std::string_view packet, size_t mtu)
 uint16_t internet_checksum(std::string_view bytes, uint32_t earlier_sum) {
   uint64_t sum = htonl(earlier_sum);
   const size_t whole = bytes.size() - bytes.size() % sizeof(uint32_t);
-  for (size_t at = 0; at < whole; at += sizeof(uint32_t)) sum += header_at<uint32_t>(bytes, at);
+  // Compilers turn a loop of a fixed length into vectors.
+  std::array<uint64_t, 8> sums{};
+  size_t at = 0;
+  for (std::array<uint64_t, sums.size()> words; at + sizeof words <= whole; at += sizeof words) {
+    std::memcpy(words.data(), bytes.data() + at, sizeof words);
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < sums.size(); ++lane) sums[lane] += (words[lane] & UINT32_MAX) + (words[lane] >> 32);
+  }
+  for (const uint64_t lanes_sum : sums) sum += lanes_sum;
+  for (; at < whole; at += sizeof(uint32_t)) sum += header_at<uint32_t>(bytes, at);
   uint32_t rest = 0;
   bytes.copy(reinterpret_cast<char*>(&rest), sizeof rest, whole);
   sum += rest;

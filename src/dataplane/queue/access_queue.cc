@@ -53,6 +53,8 @@ void AccessQueue::advance(RunTime now) {
   for (RunTime turn = next_turn(); turn <= now; turn = next_turn()) {
     if (cut.from != kNoCut && turn >= cut.from) cut.free_link(link);
     auto [next, ticket, treatment] = held_.pop(turn);
+    // A packet that has waited has left the cache.
+    if (const Waiting* const behind = held_.likely_next()) behind->packet->prefetch_fields();
     if (treatment == Treatment::kDrop) {
       next.packet->drop_rule = held_.drop_rule();
       observer_.overflow(std::move(next), turn);

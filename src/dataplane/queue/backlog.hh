@@ -30,6 +30,8 @@ class Backlog {
   virtual void remove(uint32_t number) = 0;
   // The one that pop() will take, if the discipline ranks packets by their DSCP.
   virtual uint32_t foremost() const { return Tickets::kNone; }
+  // The one that pop() is likely to take, or kNone. It serves only to fetch packets ahead.
+  virtual uint32_t likely_next() const { return Tickets::kNone; }
 
   // These two are for an empty queue. The first ends what it keeps only while packets wait.
   virtual void rest(RunTime /*now*/) {}

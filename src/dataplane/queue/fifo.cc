@@ -11,6 +11,7 @@ class Fifo final : public Backlog {
   Choice pop(RunTime /*now*/) override { return {tickets_.remove(line_, line_.first)}; }
   uint32_t victim() const override { return drops_oldest_ ? line_.first : line_.last; }
   void remove(uint32_t number) override { tickets_.remove(line_, number); }
+  uint32_t likely_next() const override { return line_.first; }
 
  private:
   Tickets& tickets_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.hh"
 #include "dataplane/queue/backlog.hh"
 
 namespace skein {
@@ -48,6 +49,16 @@ class ManagedQueue {
   // These require that one is waiting, and the first `priority`.
   const Item& foremost() const { return items_[backlog_->foremost()]; }
   Taken pop(RunTime now) { return take(backlog_->pop(now)); }
+  // The one that pop() is likely to take, or null. This starts to fetch the one behind it.
+  const Item* likely_next() const {
+    const uint32_t next = backlog_->likely_next();
+    if (next == Tickets::kNone) return nullptr;
+    if (const uint32_t after = tickets_.next_after(next); after != Tickets::kNone) {
+      prefetch_all(std::span{&items_[after], 1});
+      __builtin_prefetch(&tickets_[after]);
+    }
+    return &items_[next];
+  }
   Taken evict() { return remove(backlog_->victim()); }
 
   // Shows `takes` each packet and its ticket, oldest first. Returns those for which it is true.

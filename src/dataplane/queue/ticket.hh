@@ -48,6 +48,8 @@ class Tickets {
   const Ticket& operator[](uint32_t number) const { return all_[number].ticket; }
   bool is_newer(uint32_t number, uint32_t other) const { return all_[number].order > all_[other].order; }
   std::vector<uint32_t> oldest_first() const;
+  // In its line, or kNone.
+  uint32_t next_after(uint32_t number) const { return all_[number].after; }
 
   void append(Line& line, uint32_t number);
   // Returns `number`.
