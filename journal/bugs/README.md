@@ -509,6 +509,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.6.0
 
+- [Tiny segments that were joined held their endpoint up for 0.5 s](tiny-joined-segments-are-refused.md)
 - [An ended link's packets outran the lookahead](ended-link-outruns-the-lookahead.md)
 - [A LAN had no broadcast address](lan-has-no-broadcast-address.md)
 - [A route could not name an endpoint's next hop](next-hop-cannot-be-named-in-a-route.md)

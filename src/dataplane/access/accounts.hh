@@ -36,14 +36,15 @@ class Accounts {
   void expire(const RealPacket& packet) noexcept;
   // It was due at packet.time. `joined` is as in Ending.
   void deliver(const RealPacket& packet, RunTime released, uint8_t joined = 0) noexcept;
-  // For one that is delivered. It was handed to the kernel at `written`, by a transmitter that had last stood still until
-  // `stalled_until`.
+  // For one that is delivered. It was handed to the kernel at `written`, by a transmitter that had last stood
+  // still until `stalled_until`.
   void note_why_late(const RealPacket& packet, RunTime stalled_until, RunTime written,
                      RunTime released) noexcept;
   // For a packet whose buffer has gone before its fate was known.
   void close(const Ending& ending) noexcept;
 
-  // Delivers packets as deliver() does, and frees them. It counts and frees many at a time, and the last as it ends.
+  // Delivers packets as deliver() does, and frees them. It counts and frees many at a time, and the last as
+  // it ends.
   class Deliveries {
    public:
     Deliveries(Accounts& accounts, RealPool& pool) : accounts_(accounts), pool_(pool) {}

@@ -23,8 +23,9 @@ class Admission {
   // Accounts for a packet that was lost before skein could read it.
   void miss(EndpointId sender, RunTime noticed) const;
 
-  // Admits packets to their links, in order. Other threads write the pool's and the accounts' counters too, and
-  // each such write waits for the copy before it, so it makes them once for many packets. For one thread at a time.
+  // Admits packets to their links, in order. Other threads write the pool's and the accounts' counters too,
+  // and each such write waits for the copy before it, so it makes them once for many packets. For one thread
+  // at a time.
   class Batch {
    public:
     static constexpr size_t kMost = 16;

@@ -10,7 +10,8 @@ EdgeShare::EdgeShare(const Receiver::Setup& receiver, EndpointLinks::Setup links
   const size_t count = std::min<size_t>(share.size_among(receiver.stations.size()), most);
   for (size_t place = 0; place < count; ++place) {
     const StationShare part{share.station_at(place), share.divisor * most};
-    transmitters_.emplace_back(transmitter, part, sandbox, tick_, place % 2 == 0 ? Nanos{0} : SendTick::kStep);
+    transmitters_.emplace_back(transmitter, part, sandbox, tick_,
+                               place % 2 == 0 ? Nanos{0} : SendTick::kStep);
   }
 }
 

@@ -47,7 +47,8 @@ bool Receiver::is_listening(RunTime now) const noexcept {
 }
 
 bool Receiver::is_called(RunTime now) const noexcept {
-  return is_behind_.load(std::memory_order_relaxed) || last_turn() <= now - std::max(kTurnEvery, tick_.length() / 2);
+  return is_behind_.load(std::memory_order_relaxed) ||
+         last_turn() <= now - std::max(kTurnEvery, tick_.length() / 2);
 }
 
 RunTime Receiver::turn(RunTime now) {

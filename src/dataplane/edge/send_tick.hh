@@ -32,7 +32,9 @@ class SendTick {
   Nanos length() const noexcept { return length_.load(std::memory_order_relaxed); }
   // The last time to send that is not after `time`, and the first that is not before it.
   // Ticks are put off by `phase`.
-  RunTime last_by(RunTime time, Nanos phase = {}) const noexcept { return floor(time - phase, length()) + phase; }
+  RunTime last_by(RunTime time, Nanos phase = {}) const noexcept {
+    return floor(time - phase, length()) + phase;
+  }
   RunTime first_from(RunTime time, Nanos phase = {}) const noexcept {
     const Nanos tick = length();
     if (time == kNever) return kNever;

@@ -19,8 +19,9 @@ constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
 constexpr Nanos kLookEvery = SendTick::kStep;
 // A search lasts 3 s if nobody answers.
 constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
-// Segments that have waited for one tick are joined, as a network card would join them. With no tick, a station
-// sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one by one.
+// Segments that have waited for one tick are joined, as a network card would join them. With no tick, a
+// station sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one
+// by one.
 constexpr size_t kBacklogToJoin = 16;
 // About what one turn can send.
 constexpr size_t kMostFetched = 96;
@@ -40,7 +41,8 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
 
 }  // namespace
 
-Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick, Nanos phase)
+Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick,
+                         Nanos phase)
     : setup_(setup),
       share_(share),
       tick_(tick),
@@ -95,7 +97,8 @@ RunTime Transmitter::turn(RunTime now) {
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
-  return std::min({tick_.first_from(timers_.first().time, phase_), with_untaken_.empty() ? kNever : next_look(now),
+  return std::min({tick_.first_from(timers_.first().time, phase_),
+                   with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
 }
 
@@ -163,7 +166,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
     setup_.accounts.drop(*ready.front(), Fate::kNoLink, refusal);
     ready.pop_front();
     destination.refusing_since = kNever;
-  } else if (destination.sender.send(share_.station_at(place), destination.interface.hardware_address, run)) {
+  } else if (send_or_send_first(place, run)) {
     note_send(place, ready, run, time_handed_over(destination.sender, now, system_now), std::move(search));
     destination.refusing_since = kNever;
   } else {
@@ -171,6 +174,16 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   }
   refresh(place);
   return true;
+}
+
+// Kernels differ in what they take joined. If this one refuses the run, that becomes its first packet alone.
+bool Transmitter::send_or_send_first(size_t place, SegmentRun& run) {
+  const Destination& destination = destinations_[place];
+  const auto send = [&] {
+    return destination.sender.send(share_.station_at(place), destination.interface.hardware_address, run);
+  };
+  if (send()) return true;
+  return std::exchange(run, SegmentRun{run.first()}).size() > 1 && send();
 }
 
 DeviceGate::Verdict Transmitter::judge_arrival(size_t place, std::string_view packet, RunTime now) {
@@ -240,7 +253,8 @@ void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>
 // All go through one core's queue, so once that has taken the newest send it has taken them all.
 void Transmitter::record_taken() {
   if (with_untaken_.empty()) return;
-  const bool are_all_taken = !setup_.sandbox.is_steered() || destinations_[last_sent_to_].sender.bytes_waiting() == 0;
+  const bool are_all_taken =
+      !setup_.sandbox.is_steered() || destinations_[last_sent_to_].sender.bytes_waiting() == 0;
   Accounts::Deliveries deliveries{setup_.accounts, setup_.pool};
   std::erase_if(with_untaken_, [&](size_t place) {
     Destination& destination = destinations_[place];

@@ -78,6 +78,7 @@ class Transmitter final : public Task {
   void keep(RealHandle packet);
   void send_answers();
   bool release_to(size_t place, RunTime due_by);
+  bool send_or_send_first(size_t place, SegmentRun& run);
   DeviceGate::Verdict judge_arrival(size_t place, std::string_view packet, RunTime now);
   Detail refusal_by_interface(size_t place, size_t bytes, RunTime now);
   RunTime time_handed_over(const PacketSender& sender, RunTime began,
@@ -98,7 +99,7 @@ class Transmitter final : public Task {
   const Setup setup_;
   const StationShare share_;
   const SendTick& tick_;
-  const Nanos phase_;  // Of its ticks, so that one thread can serve a share's transmitters in turn.
+  const Nanos phase_;          // Of its ticks, so that one thread can serve a share's transmitters in turn.
   const bool hears_of_drops_;  // The kernel says when it drops a send.
   RealQueue posted_;
   BriefMutex answers_mutex_;

@@ -50,7 +50,8 @@ FileDescriptor with_ring(FileDescriptor socket, StationShare share, uint32_t sta
   return socket;
 }
 
-// No later load is done before these. ThreadSanitizer refuses fences, and cannot see the kernel's writes anyway.
+// No later load is done before these. ThreadSanitizer refuses fences, and cannot see the kernel's writes
+// anyway.
 void finish_reads() {
 #ifndef __SANITIZE_THREAD__
   std::atomic_thread_fence(std::memory_order_acquire);

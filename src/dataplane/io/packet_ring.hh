@@ -65,7 +65,7 @@ class PacketRing {
   SharedRing ring_;
   SharedRing::Tally& tally_;
   std::optional<RingKeeper> keeper_;
-  uint64_t next_ = 0;     // The oldest frame's number.
+  uint64_t next_ = 0;  // The oldest frame's number.
   SharedRing::Slot oldest_{};
   bool has_oldest_ = false;
   std::string spilled_;  // Read from the file, and used up to `spilled_at_`.

@@ -240,7 +240,8 @@ uint16_t internet_checksum(std::string_view bytes, uint32_t earlier_sum) {
   for (std::array<uint64_t, sums.size()> words; at + sizeof words <= whole; at += sizeof words) {
     std::memcpy(words.data(), bytes.data() + at, sizeof words);
 #pragma GCC unroll 8
-    for (size_t lane = 0; lane < sums.size(); ++lane) sums[lane] += (words[lane] & UINT32_MAX) + (words[lane] >> 32);
+    for (size_t lane = 0; lane < sums.size(); ++lane)
+      sums[lane] += (words[lane] & UINT32_MAX) + (words[lane] >> 32);
   }
   for (const uint64_t lanes_sum : sums) sum += lanes_sum;
   for (; at < whole; at += sizeof(uint32_t)) sum += header_at<uint32_t>(bytes, at);

@@ -58,7 +58,8 @@ struct alignas(64) RealPacket {
 
   // Starts to fetch all but the payload, to be written.
   [[gnu::always_inline]] void prefetch_fields() const {
-    for (const auto* at = reinterpret_cast<const char*>(this); at < payload.data(); at += 64) __builtin_prefetch(at, 1);
+    for (const auto* at = reinterpret_cast<const char*>(this); at < payload.data(); at += 64)
+      __builtin_prefetch(at, 1);
   }
   std::string_view bytes() const { return {payload.data(), entry.bytes}; }
 };

@@ -250,6 +250,31 @@ TEST_F(EdgeTest, ABacklogOfSegmentsIsJoinedAndEachHasItsRow) { send_a_file("10.0
 
 TEST_F(EdgeTest, SegmentsAreJoinedOverIpv6) { send_a_file("fd00::2"); }
 
+TEST_F(EdgeTest, SegmentsAreJoinedForASteeredEndpoint) {
+  if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
+  edge_cores_ = {allowed_cores().front()};
+  app_cores_ = {allowed_cores().back()};
+  send_a_file("10.0.0.2");
+}
+
+// Linux 7.3 refuses to join two segments of one byte that have options. A gap follows each pair here.
+TEST_F(EdgeTest, SegmentsThatTheKernelRefusesJoinedGoAlone) {
+  constexpr size_t kSegments = 20;
+  start("true");
+  const auto sender = start_on_b(R"(python3 -c 'import socket, struct
+raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+for number in range(20):
+    words = [1000, 9, 0, number + number // 2, 0, 1, 0x8010, 100, 0, 0] + [0x0101] * 6
+    words[8] = -(sum(words) + 0x0A00 + 1 + 0x0A00 + 2 + 6 + 33 + 0x7800) % 0xFFFF
+    raw.sendto(struct.pack("!16H", *words) + b"x", ("10.0.0.1", 0))')");
+  ASSERT_EQ(sender->wait(), 0);
+  clock_.time = RunTime{1ms};
+  for (size_t segment = 0; segment < kSegments; ++segment) edge_->arrive(next_injected());
+  clock_.time = RunTime{20ms};
+  tick_until([&] { return edge_->totals().real.ended() >= kSegments; });
+  EXPECT_EQ(edge_->totals().real.delivered, kSegments);
+}
+
 TEST_F(EdgeTest, AnotherThreadCoversForAStalledOne) {
   start("echo >/dev/udp/b/9");
   wait_for_script();

@@ -54,6 +54,18 @@ TEST(IpPacket, ANewTtlComesWithItsChecksum) {
   EXPECT_EQ(summarise(packet).value().ttl, 9);
 }
 
+TEST(IpPacket, AChecksumOfAnyLengthIsThatOfRfc1071) {
+  std::string bytes;
+  uint32_t sum = 0;
+  while (bytes.size() < 1500) {
+    const uint32_t byte = bytes.size() < 200 ? 255 : bytes.size() * bytes.size() % 251;
+    sum += bytes.size() % 2 == 0 ? byte << 8 : byte;
+    sum = (sum & UINT16_MAX) + (sum >> 16);
+    bytes.push_back(static_cast<char>(byte));
+    ASSERT_EQ(internet_checksum(bytes), static_cast<uint16_t>(~sum)) << bytes.size();
+  }
+}
+
 TEST(IpPacket, OnlyASenderThatUnderstandsEcnIsMarked) {
   std::string v4 = udp4();
   std::string v6 = udp6();

@@ -144,5 +144,31 @@ TEST(RealQueue, GivesPacketsBackOnceClosed) {
   EXPECT_EQ(pool.in_use(), 0U);
 }
 
+TEST(RealPool, BatchesOfManyThreadsNeverShareABuffer) {
+  constexpr uint32_t kBuffers = 24;
+  RealPool pool{kBuffers};
+  std::vector<std::jthread> threads;
+  for (uint8_t owner = 1; owner <= 4; ++owner) {
+    threads.emplace_back([&pool, owner] {
+      std::array<RealHandle, 16> packets;
+      for (size_t round = 0; round < 20'000; ++round) {
+        const std::span taken{packets.data(),
+                              pool.take(std::span{packets}.first(1 + round % packets.size()))};
+        for (const RealHandle& packet : taken) ASSERT_EQ(std::exchange(packet->hops, owner), 0);
+        for (const RealHandle& packet : taken) ASSERT_EQ(packet->hops, owner);
+        if (taken.empty()) continue;
+        taken.front().reset();
+        pool.give_back(taken.subspan(1));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(pool.in_use(), 0);
+  std::array<RealHandle, kBuffers + 1> all;
+  EXPECT_EQ(pool.take(all), kBuffers);
+  std::ranges::sort(all);
+  EXPECT_EQ(std::ranges::adjacent_find(all), all.end());
+}
+
 }  // namespace
 }  // namespace skein
