@@ -23,7 +23,7 @@ def random_case(seed, **background):
     return settings, ahead, packets, {"hosts": draw.choice([2, 3, 4]), "workers": draw.choice([1, 2])}
 
 
-# Each packet is copied before it is first parked, and no copy is parked.
+# No copy is parked. Only load along a path, or a move, parks a packet before it is copied.
 @pytest.mark.parametrize(
     "seed, slack", [(0, 0), (1, 0), (2, 0), (13, 0), (166, 0), (3, 20), (4, 1), (13, 100)]
 )
@@ -72,7 +72,7 @@ def test_endpoints_that_ask_for_different_hosts_are_refused(skein):
 def test_a_real_time_run_equals_its_replay_and_with_all_hot_the_exact_model(skein, hot, slack):
     settings = congested_scenario(random.Random("hosts"), seconds=3)
     background = {"lead": "500 ms", "hot": hot, "slack": slack}
-    result = skein.run({**settings, "background": background}, "--hosts", 3)
+    result = skein.run({**settings, "background": background}, "--hosts", 3, "--no-moves")
     assert result.summary["real"]["queue_full"] > 0
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
     if hot == "0 %":

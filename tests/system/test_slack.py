@@ -51,6 +51,20 @@ def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
     assert ours["mean_delay_ns"] == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
 
 
+def test_load_along_a_path_is_parked_on_its_way_to_its_keeper(skein):
+    along = [
+        {"along": ["london", "new-york"], "busy": "1 %"},
+        {"along": ["new-york", "london"], "busy": "1 %"},
+    ]
+    settings = world(traffic=along, duration="500 ms", isl={"rate": "100 Mbit/s"})
+    parked, exact = (
+        skein.run(settings, *OFFLINE, "--set", f"background.slack={slack}", expect=VALID).summary["synthetic"]
+        for slack in ("20ms", "0s")
+    )
+    assert parked["digest"] != exact["digest"] and parked["delivered"] == exact["delivered"] > 0
+    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=500_000)
+
+
 def test_a_cut_holds_from_the_next_epochs_start(skein):
     first, second = ("0 s", "0*144 1*144"), "0*96 2*96 1*96"
     early, on_time = (skein.run(with_cuts(first, (at, second)), *OFFLINE) for at in ("310 ms", "400 ms"))

@@ -204,7 +204,11 @@ void UserKeeper::send_landings(const Slot& slot) {
 [[gnu::always_inline]] inline void UserKeeper::send_to_keeper(Packet packet, RunTime due, uint32_t keeper,
                                                               RunTime soonest) {
   ensure(due >= soonest, "a packet is sent to its keeper a whole lookahead before it is due");
-  const HostId host = my_.setup.placement.hosts == 1 ? my_.setup.host : my_.exchange.keeper_of(keeper, due);
+  HostId host = my_.setup.placement.hosts == 1 ? my_.setup.host : my_.exchange.keeper_of(keeper, due);
+  if (const Nanos slack = network_.scenario().background.slack; host != my_.setup.host && slack > Nanos{0}) {
+    my_.pools.buffers[packet.buffer()].note_parking();
+    host = my_.exchange.keeper_of(keeper, due += slack);
+  }
   if (host != my_.setup.host) {
     my_.fates.hand_to_host(std::move(packet), due, entry_point_of_cell(network_, keeper), host,
                            my_.post.to_host(host));
