@@ -123,6 +123,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [Slack](slack.md) | Parking packets between hosts, with and without a taper, and where the taper is wrong |
+| [Speed with slack](speed-with-slack.md) | Where a host with slack spends its time, and what frames, slabs and crossings gained |
 | [No consensus](no-consensus.md) | Why hosts first agreed on nothing after the start |
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |
 | [A change costs what it touches](cost-of-a-change.md) | Shared and mended route tables, recalled choices, and a calendar in layers |
