@@ -8,6 +8,7 @@ import pytest
 from support.program import BAD_INPUT, DEGRADED, VALID
 from support.scenario import SHELL, background_load, scenario
 from test_background_limits import ring
+from test_controller import controller
 
 OFFLINE = ("--offline", "--hosts", 3)
 
@@ -99,6 +100,17 @@ def test_a_handover_drops_no_more_packets_in_flight(skein):
     exact, parked = exact_and_parked(skein, settings)
     assert exact["no_link"] > 1000
     assert parked["no_link"] == pytest.approx(exact["no_link"], rel=0.15)
+
+
+@pytest.mark.parametrize("lag", ["100 ms", "300 ms"])
+def test_a_controllers_answers_are_repeated_under_the_longest_slack(skein, lag):
+    orders = 'answer = {"links": [{"a": "s/0/0", "b": "s/0/1", "up": number % 2 == 1}]}'
+    routing = controller(skein, orders, period="100 ms", lag=lag)
+    steered, plain = (
+        skein.run(world(routing=each, background={"slack": "50 ms"}), *OFFLINE) for each in (routing, {})
+    )
+    assert digest(steered) != digest(plain)
+    assert "synthetic digest: identical" in skein("replay", steered.folder).stdout
 
 
 def test_routes_that_follow_the_load_are_repeated(skein):

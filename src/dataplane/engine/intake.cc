@@ -1,5 +1,8 @@
 #include "dataplane/engine/intake.hh"
 
+#include <algorithm>
+#include <functional>
+
 #include "dataplane/frame/entry_point.hh"
 
 namespace skein {
@@ -78,10 +81,15 @@ void Intake::receive(const Slot& present) {
                           [&](std::span<TimedPacket> parcel) { cells_->take_down(parcel); });
   queues_.from_hosts.drain(post_.share_spares, [&](std::span<CrossingShare> parcel) {
     for (CrossingShare& share : parcel) {
-      unpack(share);
-      share.deal.reset();
+      packed_.push_back(std::move(share));
+      std::ranges::push_heap(packed_, std::greater{}, &CrossingShare::earliest);
     }
   });
+  const RunTime near = arrivals_.now() + probe::kUnpack;
+  for (; !packed_.empty() && packed_.front().earliest < near; packed_.pop_back()) {
+    std::ranges::pop_heap(packed_, std::greater{}, &CrossingShare::earliest);
+    unpack(packed_.back());
+  }
   if (unpacked_.size() != 0) {
     look_up_flows(present);
     file_unpacked();

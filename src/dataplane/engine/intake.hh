@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "dataplane/engine/cell_keeper.hh"
 #include "dataplane/engine/dispatcher.hh"
@@ -58,6 +59,8 @@ class Intake {
   uint64_t set_aside_ =
       0;               // Of a tranche that is not yet whole. If a stop leaves it so, they are never sent.
   CellKeeper* cells_;  // Null if there are no cells.
+  // A heap of those that are not due yet. Packed, they take a third of the room, and none in the cache.
+  std::vector<CrossingShare> packed_;
   Batch<Unpacked> unpacked_{1024};
   Batch<Unpacked*> unknown_{1024};
   FlowCache flows_{setup_};

@@ -21,7 +21,7 @@ Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks,
 
 RunTime Post::flush(RunTime now) {
   // How far one worker may trail the others before they have to wait. By then it is late in any case.
-  constexpr Nanos kLeeway = std::chrono::milliseconds{2};
+  const Nanos kLeeway = probe::kLeeway, kPostEvery = probe::kPost;
   RunTime earliest = kNever;
   for (Outbox<TimedPacket>& outbox : to_worker_) {
     if (outbox.earliest() < now + kLeeway) outbox.post();

@@ -12,6 +12,7 @@
 #include "dataplane/packet/packet.hh"
 #include "dataplane/packet/real_queue.hh"
 #include "record/run_records.hh"
+#include "base/probe.hh"
 
 namespace skein {
 
@@ -25,6 +26,7 @@ struct CrossingShare {
     std::vector<PackedCrossings::Run> runs;  // By share.
   };
 
+  RunTime earliest{};  // Of the batch.
   std::shared_ptr<const Deal> deal;
   std::span<const PackedCrossings::Run> runs;
   bool is_own = false;  // In that slot the worker runs these entry points, and the routes lead to them.
@@ -96,8 +98,8 @@ struct HostOutbox {
   // The parcel is in another core's cache. A value that went by way of the stack would wait for it.
   [[gnu::always_inline]] void add(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point,
                                   uint8_t hops, uint32_t word) {
-    if (ShortCrossing::fits(time, born, flow, entry_point, word)) [[likely]] {
-      short_ones.append(time) = {time, born, flow, entry_point, hops};
+    if (ShortCrossing::fits(time, born, flow, entry_point, hops, word) && (probe::kShort || word == 0)) [[likely]] {
+      short_ones.append(time) = {time, born, flow, entry_point, hops, word};
     } else {
       others.append(time) = {time, born, flow, entry_point, hops, word};
     }

@@ -30,27 +30,39 @@ struct Crossing {
 // Nearly every Crossing fits in half the room, and so takes half as many cache lines from core to core.
 class ShortCrossing {
  public:
-  static bool fits(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint32_t word) {
+  static bool fits(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint32_t hops,
+                   uint32_t word) {
     return (static_cast<uint64_t>(to_ns(time)) >> kTimeBits |
             static_cast<uint64_t>((time - born).count()) >> kAgeBits | flow >> kFlowBits |
-            entry_point >> kEntryPointBits | word) == 0;
+            entry_point >> kEntryPointBits | hops >> kHopsBits | word >> (kFlagBits + kParkingBits)) == 0;
   }
 
   ShortCrossing() = default;
-  ShortCrossing(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint8_t hops)
-      : arrival_(static_cast<uint64_t>(to_ns(time)) << kEntryPointBits | entry_point),
-        past_(static_cast<uint64_t>((time - born).count()) << kAgeAt | uint64_t{flow} << kHopsBits | hops) {}
+  ShortCrossing(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint32_t hops, uint32_t word)
+      : arrival_(static_cast<uint64_t>(to_ns(time)) << kTimeAt | word % (1U << kFlagBits) << kEntryPointBits |
+                 entry_point),
+        past_(static_cast<uint64_t>((time - born).count()) << kAgeAt | uint64_t{flow} << kFlowAt |
+              word >> kFlagBits << kHopsBits | hops) {}
 
   [[gnu::always_inline]] Crossing whole() const {
-    const RunTime time = run_time(static_cast<int64_t>(arrival_ >> kEntryPointBits));
-    return {time, time - Nanos{past_ >> kAgeAt},
-            static_cast<uint32_t>(past_ >> kHopsBits) % (1U << kFlowBits),
-            static_cast<uint32_t>(arrival_) % (1U << kEntryPointBits), static_cast<uint8_t>(past_)};
+    const RunTime time = run_time(static_cast<int64_t>(arrival_ >> kTimeAt));
+    return {time,
+            time - Nanos{past_ >> kAgeAt},
+            bits(past_, kFlowAt, kFlowBits),
+            bits(arrival_, 0, kEntryPointBits),
+            bits(past_, 0, kHopsBits),
+            bits(past_, kHopsBits, kParkingBits) << kFlagBits | bits(arrival_, kEntryPointBits, kFlagBits)};
   }
 
  private:
-  static constexpr int kEntryPointBits = 18, kTimeBits = 64 - kEntryPointBits;
-  static constexpr int kHopsBits = 8, kFlowBits = 26, kAgeAt = kHopsBits + kFlowBits, kAgeBits = 64 - kAgeAt;
+  // A word is in two parts, which suit an Identity's flags and its parkings.
+  static constexpr int kEntryPointBits = 17, kFlagBits = 3, kTimeAt = kEntryPointBits + kFlagBits;
+  static constexpr int kHopsBits = 6, kParkingBits = 4, kFlowAt = kHopsBits + kParkingBits, kFlowBits = 25;
+  static constexpr int kAgeAt = kFlowAt + kFlowBits, kTimeBits = 64 - kTimeAt, kAgeBits = 64 - kAgeAt;
+
+  static uint32_t bits(uint64_t word, int at, int count) {
+    return static_cast<uint32_t>(word >> at) % (1U << count);
+  }
 
   uint64_t arrival_ = 0, past_ = 0;
 };

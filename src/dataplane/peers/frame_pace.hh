@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/scheduler/window.hh"
+#include "base/probe.hh"
 
 namespace skein {
 
@@ -17,7 +18,7 @@ inline constexpr unsigned kFrameLanes = 3;
 // waiting peer has a watermark at least a window past this host's progress, so two hosts never wait for each
 // other.
 inline Nanos frame_step(Nanos lookahead, unsigned hosts, Nanos longest = Nanos::max()) {
-  constexpr Nanos kLongestStep = std::chrono::milliseconds{2};
+  const Nanos kLongestStep = probe::kStep;
   const Nanos wanted = std::min({lookahead * 3 / 10, kLongestStep, longest});
   return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
 }

@@ -119,10 +119,7 @@ void PeerIntake::slip(const Peer& peer, Entering& batch) {
   batch = {PackedCrossings{crossings}, true};
 }
 
-// A parked packet takes a third of the room while it is packed, and none in a worker's cache.
 bool PeerIntake::try_to_deal(Entering& batch) {
-  constexpr Nanos kUnpackAhead = std::chrono::milliseconds{6};
-  if (slack_ > Nanos{0} && batch.packets.earliest() > watermarks_.posted.least() + kUnpackAhead) return false;
   const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
   if (slot == nullptr) return false;
   batch.has_slipped ? dealer_.deal_by_routes(std::move(batch.packets), *slot)

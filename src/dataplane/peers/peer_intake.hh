@@ -88,8 +88,7 @@ class PeerIntake {
   FrameMarks least_{Watermarks::kFirst};  // Of all peers.
   bool is_least_stale_ = false;
   CrossingDealer dealer_;
-  // Until the slot of their earliest packet is in sight, and with slack until that packet is near. A host
-  // that is behind holds millions of packets.
+  // Until the slot of their earliest packet is in sight. A host that is behind holds millions of packets.
   std::multimap<RunTime, Entering> held_;
   std::atomic<uint64_t> real_without_room_{0}, slipped_{0};
   std::atomic<Nanos> longest_slip_{Nanos{0}};

@@ -10,6 +10,7 @@
 #include "base/errors.hh"
 #include "dataplane/scheduler/terminal_rates.hh"
 #include "model/timeline/build_ahead.hh"
+#include "base/probe.hh"
 
 namespace skein {
 namespace {
@@ -192,9 +193,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
-  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work. With
-  // slack they do not.
-  if (request.has_network && !network.scenario().background.has_slack()) plan.slabs_each = 1;
+  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
+  if (request.has_network) plan.slabs_each = 1;
+  if (probe::kSlabs > 0) plan.slabs_each = probe::kSlabs;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;

@@ -71,10 +71,10 @@ TEST(Crossings, AreShortOnlyIfNothingIsLost) {
     const RunTime time = run_time(static_cast<int64_t>(draw(48))), born = time - Nanos{draw(40)};
     const auto flow = static_cast<uint32_t>(draw(32)), entry_point = static_cast<uint32_t>(draw(24));
     const auto hops = static_cast<uint8_t>(draw(8));
-    const uint32_t word = random.below(2);
+    const uint32_t word = static_cast<uint32_t>(draw(10));
     const Crossing whole{time, born, flow, entry_point, hops, word};
-    const ShortCrossing made{time, born, flow, entry_point, hops};
-    ASSERT_EQ(ShortCrossing::fits(time, born, flow, entry_point, word), made.whole() == whole);
+    const ShortCrossing made{time, born, flow, entry_point, hops, word};
+    ASSERT_EQ(ShortCrossing::fits(time, born, flow, entry_point, hops, word), made.whole() == whole);
     if (made.whole() == whole) fitting.push_back(whole), short_ones.push_back(made);
   }
   ASSERT_GT(fitting.size(), 1000U);
