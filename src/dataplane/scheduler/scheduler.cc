@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/probe.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -103,6 +104,7 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
     if (is_anothers_task_[task] != 0) since += kLeftToIdle;
+    if (setup_.clock == nullptr && own_due_ <= low_watermark_) since += probe::kIdle - kLeftToIdle;
     if (stands_by_) since += kLeftToOwner + nap_;
   }
 }
@@ -116,7 +118,13 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
-  slabs_[slab] = {task.due(), runs_windows() && task.owner() == setup_.number, task.is_held()};
+  SlabSight seen{task.due(), runs_windows() && task.owner() == setup_.number, task.is_held()};
+  if (probe::kTwice && setup_.clock == nullptr && !seen.is_own) {
+    const auto now = std::chrono::steady_clock::now();
+    if (seen.is_taken || seen.due != slabs_[slab].due || seen.due > low_watermark_) free_since_[slab] = now;
+    seen.is_taken |= now - free_since_[slab] < std::chrono::microseconds{probe::kTwice};
+  }
+  slabs_[slab] = seen;
 }
 
 // Reading what another thread writes slows them both, so it reads only what could change its choice.
@@ -134,12 +142,16 @@ Sight SchedulerThread::look() {
   is_in_lull_ = setup_.clock == nullptr && groundwork_.is_in_lull(next_due);
 
   // Offline, it is always time for the next window.
-  const RunTime now = setup_.clock != nullptr ? setup_.clock->now() : next_due;
+  RunTime now = setup_.clock != nullptr ? setup_.clock->now() : next_due;
+  if (probe::kRoam && setup_.clock == nullptr && own_due_ == kNever && runs_windows())
+    now = std::ranges::max(slabs_, {}, &SlabSight::due).due;
   // That time goes back when it takes a slab that is behind, and tasks would then always seem to have waited.
   Sight sight{.now = now,
               .last_window = std::min(last_window_, now),
               .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + nap_ : 0ns,
               .slabs = std::span{slabs_}.first(runs_windows() ? slabs_.size() : 0)};
+  if (setup_.clock == nullptr && own_due_ != kNever)
+    sight.left_to_owner = std::min(probe::kOwner, now - hindmost);
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {

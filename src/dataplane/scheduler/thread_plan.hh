@@ -1,4 +1,5 @@
 #pragma once
+#include "base/probe.hh"
 
 #include <algorithm>
 
@@ -16,7 +17,7 @@ inline constexpr const char* kForwardingThreadName = "skein-worker";
 // How a host spends its cores.
 struct ThreadPlan {
   unsigned threads() const { return workers + io_threads; }
-  unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each, kMaxWorkers); }
+  unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each + unsigned(probe::kExtra), kMaxWorkers); }
   // The host's other threads may run where these do.
   bool shares_cores() const { return own_cores.empty() || !may_move_to.empty(); }
   // With a lead, the background has the workers, and the front has the further threads.
