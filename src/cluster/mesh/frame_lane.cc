@@ -21,6 +21,11 @@ bool FrameLane::is_called(RunTime /*now*/) const noexcept {
   return thread.has_input();
 }
 
+Nanos FrameLane::patience() const noexcept {
+  const PeerPort* const port = handler_.port();
+  return port != nullptr ? port->patience() : Nanos{0};
+}
+
 RunTime FrameLane::turn(RunTime /*now*/) {
   turned_at_.store(own_time(), std::memory_order_relaxed);
   if (const PeerPort* const port = handler_.port())

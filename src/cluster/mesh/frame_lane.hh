@@ -18,6 +18,7 @@ class FrameLane final : public Task {
 
  private:
   bool is_called(RunTime now) const noexcept override;
+  Nanos patience() const noexcept override;
   RunTime turn(RunTime now) override;
 
   const FrameHandler& handler_;

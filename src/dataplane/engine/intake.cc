@@ -85,7 +85,8 @@ void Intake::receive(const Slot& present) {
       std::ranges::push_heap(packed_, std::greater{}, &CrossingShare::earliest);
     }
   });
-  const RunTime near = arrivals_.now() + probe::kUnpack;
+  constexpr Nanos kUnpackAhead = std::chrono::milliseconds{2};
+  const RunTime near = arrivals_.now() + kUnpackAhead;
   for (; !packed_.empty() && packed_.front().earliest < near; packed_.pop_back()) {
     std::ranges::pop_heap(packed_, std::greater{}, &CrossingShare::earliest);
     unpack(packed_.back());

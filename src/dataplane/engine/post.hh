@@ -30,6 +30,7 @@ class Post {
  private:
   Watermarks& watermarks_;
   unsigned worker_;
+  Nanos post_every_;
   std::vector<Outbox<TimedPacket>> to_worker_;  // Then, if there are cells, one for each worker's.
   std::vector<HostOutbox> to_host_;
 };

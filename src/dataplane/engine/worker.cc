@@ -122,11 +122,7 @@ bool Worker::run_uplinks(RunTime until) {
 RunTime Worker::turn(RunTime horizon) {
   const RunTime due = arrivals_.now() + kWindow;
   if (horizon < due || !is_ready()) return due;
-  const auto began = std::chrono::steady_clock::now();
   run_window();
-  spent_ += std::chrono::steady_clock::now() - began;
-  if (probe::kTimes && to_ns(due) % 1'400'000'000 == 0)
-    fprintf(stderr, "T %d host %d slab %02u %.0f\n", int(to_ns(due) / 1'400'000'000), int(index_of(setup_.host)), number_, to_seconds(spent_) * 1000), spent_ = {};
   return due + kWindow;
 }
 

@@ -102,7 +102,7 @@ class Worker final : public Task {
   LongWaits long_waits_;
 
   DrainingLinks draining_{setup_.network};
-  Nanos draining_lookahead_{}, spent_{};
+  Nanos draining_lookahead_{};
   uint64_t releases_ = 0;       // As of the last whole millisecond.
   std::optional<RunTime> now_;  // As last read.
 };

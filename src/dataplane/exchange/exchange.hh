@@ -12,7 +12,6 @@
 #include "dataplane/packet/packet.hh"
 #include "dataplane/packet/real_queue.hh"
 #include "record/run_records.hh"
-#include "base/probe.hh"
 
 namespace skein {
 
@@ -98,7 +97,7 @@ struct HostOutbox {
   // The parcel is in another core's cache. A value that went by way of the stack would wait for it.
   [[gnu::always_inline]] void add(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point,
                                   uint8_t hops, uint32_t word) {
-    if (ShortCrossing::fits(time, born, flow, entry_point, hops, word) && (probe::kShort || word == 0)) [[likely]] {
+    if (ShortCrossing::fits(time, born, flow, entry_point, hops, word)) [[likely]] {
       short_ones.append(time) = {time, born, flow, entry_point, hops, word};
     } else {
       others.append(time) = {time, born, flow, entry_point, hops, word};

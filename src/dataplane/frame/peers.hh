@@ -30,13 +30,15 @@ class PeerPort {
   // that had reached it by `time`.
   virtual void caught_up(RunTime time) = 0;
 
-  // These three are for any thread, and cost a few loads. Most frames fall due as the progress moves.
+  // These four are for any thread, and cost a few loads. Most frames fall due as the progress moves.
   virtual RunTime progress() const noexcept = 0;
   // Whether the workers can do nothing more until a frame comes.
   virtual bool is_held_up() const noexcept = 0;
   // Whether a frame may be due to one of these peers, or soon be needed from one. In real time that is always
   // so.
   virtual bool may_need(HostSet /*peers*/) const noexcept { return true; }
+  // For how much run time a frame can wait, if every thread has windows to run.
+  virtual Nanos patience() const noexcept { return Nanos{0}; }
 
   // Any thread. The least progress that the frames of a peer which may still send packets have told of.
   virtual RunTime peers_progress() const noexcept = 0;

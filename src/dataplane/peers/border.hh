@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "dataplane/frame/peers.hh"
+#include "dataplane/peers/frame_pace.hh"
 #include "dataplane/peers/peer_intake.hh"
 #include "dataplane/peers/peer_output.hh"
 #include "dataplane/peers/transit.hh"
@@ -15,6 +16,7 @@ class Border final : public PeerPort {
   Border(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
          Watermarks& watermarks, RealExits& real_exits, Transit& transit)
       : is_offline_(setup.is_offline()),
+        patience_(SlackShares{setup.network.scenario().background.slack}.patience),
         exchange_(exchange),
         watermarks_(watermarks),
         transit_(transit),
@@ -50,6 +52,7 @@ class Border final : public PeerPort {
             contains(peers, watermarks_.hindmost_peer.load(std::memory_order_relaxed))) ||
            is_held_up();
   }
+  Nanos patience() const noexcept override { return patience_; }
   RunTime peers_progress() const noexcept override { return watermarks_.peer_progress.least(); }
 
   void lose(HostId peer) {
@@ -94,6 +97,7 @@ class Border final : public PeerPort {
   static constexpr Nanos kSlabsLead = std::chrono::milliseconds{2};
 
   bool is_offline_;
+  Nanos patience_;
   Exchange& exchange_;
   const Watermarks& watermarks_;
   Transit& transit_;

@@ -60,7 +60,8 @@ void CrossingDealer::post(PackedCrossings& packets, std::span<const Run> runs, S
   for (size_t share = 0, first = 0; share < places.size(); first = places[share++]) {
     if (first == places[share]) continue;
     to_worker_[share / 2].append(deal->packets.earliest()) = {
-        deal->packets.earliest(), deal, std::span{deal->runs}.subspan(first, places[share] - first), share % 2 != 0};
+        deal->packets.earliest(), deal, std::span{deal->runs}.subspan(first, places[share] - first),
+        share % 2 != 0};
   }
   for (Outbox<CrossingShare>& outbox : to_worker_) outbox.post();
 }

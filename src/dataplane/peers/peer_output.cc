@@ -35,7 +35,9 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
       payloads_(payloads),
       transit_(transit),
       lookahead_(setup.network, setup.placement, setup.host, timeline, exchange.cells.lookahead()) {
-  while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange);
+  const SlackShares shares{setup.network.scenario().background.slack};
+  while (peers_.size() < setup.placement.hosts)
+    peers_.emplace_back(exchange).longest_step = shares.longest_step;
   // A packet leaves an endpoint's queue only once its satellite's host has said that it is past that time.
   const std::vector<Endpoint>& endpoints = setup.network.scenario().endpoints;
   for (size_t at = 0; at < endpoints.size() && !setup.is_offline(); ++at) {

@@ -58,7 +58,7 @@ class PeerOutput {
     RunTime paced{};                   // The watermark that the next frame is paced from.
     std::atomic<RunTime> next_step{};  // The progress at which that frame is due.
     RunTime sent_at{};                 // On the clock.
-    Nanos longest_step = Nanos::max();
+    Nanos longest_step{};
     std::priority_queue<Awaited> awaited;
     std::deque<std::pair<RealHandle, Bound>> real;
     std::atomic<uint64_t> real_sent{0};

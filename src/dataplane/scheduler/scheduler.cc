@@ -6,7 +6,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/probe.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -18,6 +17,10 @@ namespace {
 // A turn that takes longer has been stalled, which is no reason to change the crew.
 constexpr Nanos kLongestTurn = 300us;
 
+// Offline, a slab is taken from another thread only once it could have run for this long. One that is merely
+// between two windows would run no sooner elsewhere, and would leave its cache behind.
+constexpr Nanos kLeftAlone = 20us;
+
 // For a microsecond or two. A thread that looks for work without a break slows its SMT sibling.
 void leave_core_to_sibling() {
   constexpr int kPauses = 100;
@@ -27,7 +30,7 @@ void leave_core_to_sibling() {
 }  // namespace
 
 SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
-    : setup_(setup), groundwork_(groundwork), slabs_(setup.slabs.size()) {
+    : setup_(setup), groundwork_(groundwork), slabs_(setup.slabs.size()), left_since_(slabs_.size()) {
   for (size_t slab = 0; slab < slabs_.size(); ++slab) {
     if (slab * setup.plan.workers / slabs_.size() == setup.number) setup.slabs[slab]->give_to(setup.number);
     look_at_slab(slab);
@@ -104,7 +107,7 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
     if (is_anothers_task_[task] != 0) since += kLeftToIdle;
-    if (setup_.clock == nullptr && own_due_ <= low_watermark_) since += probe::kIdle - kLeftToIdle;
+    if (own_due_ <= low_watermark_) since += tasks_[task]->patience();
     if (stands_by_) since += kLeftToOwner + nap_;
   }
 }
@@ -119,10 +122,10 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
   SlabSight seen{task.due(), runs_windows() && task.owner() == setup_.number, task.is_held()};
-  if (probe::kTwice && setup_.clock == nullptr && !seen.is_own) {
+  if (setup_.clock == nullptr && !seen.is_own) {
     const auto now = std::chrono::steady_clock::now();
-    if (seen.is_taken || seen.due != slabs_[slab].due || seen.due > low_watermark_) free_since_[slab] = now;
-    seen.is_taken |= now - free_since_[slab] < std::chrono::microseconds{probe::kTwice};
+    if (seen.is_taken || seen.due != slabs_[slab].due || seen.due > low_watermark_) left_since_[slab] = now;
+    seen.is_taken |= now - left_since_[slab] < kLeftAlone;
   }
   slabs_[slab] = seen;
 }
@@ -141,17 +144,16 @@ Sight SchedulerThread::look() {
   groundwork_.keep_up(next_due - kWindow);
   is_in_lull_ = setup_.clock == nullptr && groundwork_.is_in_lull(next_due);
 
-  // Offline, it is always time for the next window.
-  RunTime now = setup_.clock != nullptr ? setup_.clock->now() : next_due;
-  if (probe::kRoam && setup_.clock == nullptr && own_due_ == kNever && runs_windows())
-    now = std::ranges::max(slabs_, {}, &SlabSight::due).due;
+  // Offline, it is always time for the next window. A thread with no slab may take any that has been left.
+  const bool roams = own_due_ == kNever && runs_windows();
+  const RunTime now = setup_.clock != nullptr ? setup_.clock->now()
+                      : roams                 ? std::ranges::max(slabs_, {}, &SlabSight::due).due
+                                              : next_due;
   // That time goes back when it takes a slab that is behind, and tasks would then always seem to have waited.
   Sight sight{.now = now,
               .last_window = std::min(last_window_, now),
               .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + nap_ : 0ns,
               .slabs = std::span{slabs_}.first(runs_windows() ? slabs_.size() : 0)};
-  if (setup_.clock == nullptr && own_due_ != kNever)
-    sight.left_to_owner = std::min(probe::kOwner, now - hindmost);
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {

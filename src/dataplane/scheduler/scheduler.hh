@@ -76,8 +76,8 @@ class SchedulerThread {
   TaskCrew crew_{setup_.plan, setup_.tasks_done};
   std::span<Task* const> tasks_;
   // A slab's due time only rises, so an old sight of it is never too late.
-  std::array<std::chrono::steady_clock::time_point, 256> free_since_{};
   std::vector<SlabSight> slabs_;
+  std::vector<std::chrono::steady_clock::time_point> left_since_;  // Offline, for each of those.
   std::vector<RunTime> tasks_waiting_since_;
   std::vector<uint8_t> is_anothers_task_;  // Another of the crew ran it last.
   RunTime next_full_look_ = RunTime::min();

@@ -10,7 +10,6 @@
 #include "base/errors.hh"
 #include "dataplane/scheduler/terminal_rates.hh"
 #include "model/timeline/build_ahead.hh"
-#include "base/probe.hh"
 
 namespace skein {
 namespace {
@@ -193,9 +192,11 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
-  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
-  if (request.has_network) plan.slabs_each = 1;
-  if (probe::kSlabs > 0) plan.slabs_each = probe::kSlabs;
+  // Each slab adds work. Where only the mean pace counts, a few spare ones keep every thread busy. Between
+  // machines in exact order, the hosts wait for frames more than for one slab.
+  const bool has_slack = network.scenario().background.has_slack();
+  if (request.offline || has_slack) plan.slabs_each = 1.25;
+  if (request.has_network && !has_slack) plan.slabs_each = 1;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;

@@ -1,7 +1,7 @@
 #pragma once
-#include "base/probe.hh"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/cores.hh"
 #include "dataplane/scheduler/window.hh"
@@ -17,14 +17,16 @@ inline constexpr const char* kForwardingThreadName = "skein-worker";
 // How a host spends its cores.
 struct ThreadPlan {
   unsigned threads() const { return workers + io_threads; }
-  unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each + unsigned(probe::kExtra), kMaxWorkers); }
+  unsigned slabs() const {
+    return workers == 1 ? 1 : std::min(static_cast<unsigned>(std::ceil(workers * slabs_each)), kMaxWorkers);
+  }
   // The host's other threads may run where these do.
   bool shares_cores() const { return own_cores.empty() || !may_move_to.empty(); }
   // With a lead, the background has the workers, and the front has the further threads.
   ThreadPlan of_background() const;
   ThreadPlan of_front() const;
 
-  unsigned slabs_each = 2;
+  double slabs_each = 2;
 
   const char* name = kForwardingThreadName;
   unsigned workers = 1;
