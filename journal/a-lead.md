@@ -111,4 +111,12 @@ The likely cause, not yet profiled: the front is one worker, and by its forecast
 ## Not built
 
 - **Several hosts.** The feed's pages would go in frames, and the front's progress and pairs back. The front's host needs every row of the routes.
-- **Cells, users that back off, controllers, `record.loads`, `record.buckets`, a sample and live changes** are refused. Changes in the scenario's own log work.
+- **Cells, users that back off, controllers, `record.loads` and a sample** are refused.
+
+## What was allowed later
+
+**Live changes** needed only their refusal taken out. A change already holds from an epoch that no worker has settled, and the workers are a lead ahead. With every bucket hot, a run with three of them equals the exact model, on one host and on two.
+
+**`record.buckets`** is the front's alone, since only it sees real packets. It lacks the background at a cold bucket, so the setting makes known pairs' paths hot, and a cold bucket has no row. A listed pair's rows on a ring equal the exact model's.
+
+**`record.loads` stays refused.** Adding the front's tallies to the background's would be right at hot buckets. But a real flow that overfills one takes packets from the cold buckets after it, and the background does not know. Those rows would be wrong, and nothing would mark them. A controller would steer by the same rows.

@@ -92,8 +92,6 @@ def test_a_run_that_is_stopped_early_equals_its_replay(skein):
         scenario(duration="60 s", apps=PINGS, background={"lead": "1 s"}, **background_load())
     )
     skein.wait_for_run_time(run, 0.3)
-    refusal = skein("event", "node=london", "down=true", expect=BAD_INPUT)
-    assert "takes no live changes" in refusal.stderr
     skein("stop")
     result = run.result()
     assert skein("replay", result.folder, "--json", "--out", "again", expect=FINISHED).json()["identical"]
@@ -116,7 +114,6 @@ USERS = {
         ),
         ({"routing": {"controller": "cat"}}, (), "a controller"),
         ({"record": {"loads": True}}, (), "record.loads"),
-        ({"record": {"buckets": True}}, (), "record.buckets"),
         ({"handover": {"by_apps": True}}, (), "handover.by_apps"),
         ({}, ("--set", "background.lead=5ms"), "too short"),
     ],

@@ -58,9 +58,6 @@ SeenQueues LiveSky::seen_queues() const {
 // Room is left for every host's loss.
 RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) {
   constexpr size_t kMostAreas = 250;  // Each is kept to the run's end.
-  if (network_.scenario().background.has_lead())
-    throw InputError(
-        "a run with background.lead takes no live changes; put this one in the scenario's events");
   if (count_ + kMaxHosts >= kMaxChanges) throw InputError("the run's log of changes is full");
   Change change = reader_.read(request, network_.epoch_start(epoch), queues);
   for (const Event& event : change.events) {

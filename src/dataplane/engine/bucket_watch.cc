@@ -13,16 +13,17 @@ void BucketWatch::record() const {
   for (const auto& [ends, watched] : watched_) watched.record(recorder_, std::min(epoch_end_, run_end_));
 }
 
-void BucketWatch::adopt(const Epoch& epoch) {
+void BucketWatch::adopt(const Epoch& epoch, const HotBuckets* hot) {
   record();
   epoch_ = &epoch;
+  hot_ = hot;
   epoch_end_ = epoch.end;
   if (epoch.start == epoch.slot->start) begin_slot(*epoch.slot);
   if (epoch.start >= run_end_) watched_.clear();
   for (auto at = watched_.begin(); at != watched_.end();) {
     const auto [node, bucket_to] = at->first;
     at->second.begin_epoch(epoch.start, buckets_.limiter_between(node, bucket_to).rate_bps());
-    if (!at->second.has_users()) {
+    if (!at->second.has_users() || is_cold(at->first)) {
       at = watched_.erase(at);
       continue;
     }
@@ -34,6 +35,7 @@ void BucketWatch::adopt(const Epoch& epoch) {
 void BucketWatch::begin_slot(const Slot& slot) {
   WatchStore::Watched kept;
   if (std::exchange(slot_, slot.number_without_moves) == slot.number_without_moves) {
+    if (hot_ != nullptr) return;  // No move takes a bucket from the front.
     for (const auto& [ends, watched] : buckets_.watches().passed_into(slot)) {
       if (buckets_.runs(slot, keeper_of_bucket(network_, ends.first, ends.second)))
         kept.emplace(ends, watched);
@@ -80,6 +82,14 @@ void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, Lump l
   note({router, bucket_to, real, now, lump, waited, buckets_.limiter_between(router, bucket_to), true});
 }
 
+// A link that has ended gets no more packets but those that it already has.
+bool BucketWatch::is_cold(Ends bucket) const {
+  if (hot_ == nullptr) return false;
+  if (bucket.first == bucket.second) return hot_->satellites[index_of(bucket.first)] == 0;
+  const uint32_t link = epoch_->slot->find_link(bucket.first, bucket.second);
+  return link != kNoSuchLink && hot_->links[link] == 0;
+}
+
 void BucketWatch::note(const Arrival& arrival) {
   if (arrival.reached >= run_end_) return;
   const Ends ends{arrival.node, arrival.bucket_to};
@@ -87,7 +97,7 @@ void BucketWatch::note(const Arrival& arrival) {
   // A router's own answers belong to no pair of endpoints.
   const bool is_of_pair = arrival.real != nullptr && !network_.is_router(arrival.real->from);
   if (found == watched_.end()) {
-    if (!is_of_pair) return;
+    if (!is_of_pair || is_cold(ends)) return;
     found = watched_.try_emplace(ends).first;
     buckets_.take_care(arrival.node);
   }

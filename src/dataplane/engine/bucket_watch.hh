@@ -3,6 +3,7 @@
 #include <map>
 
 #include "dataplane/engine/buckets.hh"
+#include "model/placement/hot_buckets.hh"
 #include "record/watched_bucket.hh"
 
 namespace skein {
@@ -20,7 +21,8 @@ class BucketWatch {
         watched_(buckets.watches().of_worker(buckets.worker())) {}
 
   // Records the epoch that has ended. Call it after Buckets::adopt().
-  void adopt(const Epoch& epoch);
+  // A front has rows only for its `hot` buckets, since it lacks the others' background.
+  void adopt(const Epoch& epoch, const HotBuckets* hot);
   // Records the present epoch. Call it when no other will follow.
   void record() const;
   // As those of Buckets. A packet that has `waited` in a managed queue counts as it leaves that.
@@ -47,6 +49,7 @@ class BucketWatch {
   };
 
   void begin_slot(const Slot& slot);
+  bool is_cold(Ends bucket) const;
   void note(const Arrival& arrival);
 
   const Network& network_;
@@ -54,6 +57,7 @@ class BucketWatch {
   Buckets& buckets_;
   RunTime run_end_;
   const Epoch* epoch_ = nullptr;
+  const HotBuckets* hot_ = nullptr;
   RunTime epoch_end_{};           // Kept apart, since an epoch may be recycled before the next is adopted.
   std::optional<uint32_t> slot_;  // Its number without moves.
   WatchStore::Watched& watched_;

@@ -61,7 +61,7 @@ void Forwarder::adopt(const Epoch& epoch) {
   if (my_.desk == nullptr) downlinks_.adopt(epoch);
   plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
   queues_.adopt(epoch);
-  if (watch_) watch_->adopt(epoch);
+  if (watch_) watch_->adopt(epoch, my_.desk != nullptr ? &my_.desk->hot_in(epoch) : nullptr);
 }
 
 // A real packet's buffer was last written by another core, or milliseconds ago. Here the misses overlap. The

@@ -48,6 +48,7 @@ class FrontDesk {
   // For one that a bucket has dropped. With `from` as `to`, that is a satellite's own.
   void note_drop(RealPacket& packet, NodeId from, NodeId to) const;
 
+  const HotBuckets& hot_in(const Epoch& epoch) const { return *my_.lead.plan.of(epoch).buckets; }
   RouterCounts& real_counts(NodeId router) const { return my_.real_counts[index_of(router)]; }
 
  private:

@@ -127,7 +127,7 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
       Offer offer = offer_to(bucket);
       offer.bps_variance += unseen.bps * unseen.bps;
       const Limiter limiter = limiter_of(epoch, bucket);
-      if (may_fill(offer, real_bps[bucket], limiter) ||
+      if (network_.scenario().record_buckets || may_fill(offer, real_bps[bucket], limiter) ||
           may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps()) ||
           (offer.bps > 0 && is_managed(epoch, bucket))) {
         is_hot[bucket] = 1;

@@ -58,8 +58,8 @@ std::optional<std::string_view> why_no_lead(const Scenario& scenario) {
     return "users that back off cannot run ahead and still yield to real flows";
   if (!scenario.cells.empty()) return "a cell's members take turns, so some cannot run ahead of the others";
   if (scenario.control.has_controller()) return "a controller would measure no real packet's load";
-  if (scenario.control.records_loads) return "record.loads would have no real packet's load";
-  if (scenario.record_buckets) return "record.buckets would lack the background at cold buckets";
+  if (scenario.control.records_loads)
+    return "record.loads would miss what real packets take from the background";
   if (scenario.handover.by_apps) return "handover.by_apps would take a whole lead to act";
   if (scenario.background.sample < 1) return "it has not been checked with background.sample";
   return std::nullopt;
