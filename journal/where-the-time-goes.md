@@ -49,3 +49,7 @@ Halyard with slack carries 0.35 of its limit, which is the product of three loss
 On Mainsail the last host had more work: with slack the busiest was 70 to 77% busy, and the least 29 to 36%. No planes moved, since they moved only at slots' starts. On Halyard the host that was waited for changed from second to second.
 
 **The wrong guess** was that slack alone doubles the rate, as the probe did at a bad hour. At a good hour, and tapered, it gave 7% on Halyard and 11% on Mainsail, within the spread of the runs.
+
+## After the cut by traffic, and with a lead
+
+**The question.** What do constant slack, larger frames and the cut by traffic gain between machines, and does a lead keep real packets on time there?
