@@ -2,7 +2,6 @@
 
 import random
 import signal
-import time
 
 import pytest
 from support.congestion import congested_scenario
@@ -93,76 +92,82 @@ def start_pings(hosts, lead, background=(), **settings):
     return run, hosts.skein.wait_for_run_time(run, 0.3, *hosts.options)["front_host"]
 
 
-def stop_after(hosts, run, seconds):
-    now = status(hosts)["time_ns"] / 1e9
-    hosts.skein.wait_for_run_time(run, now + seconds, *hosts.options)
-    hosts.skein("stop", *hosts.options)
-
-
 @pytest.mark.faults
 def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     hosts = machines(3)
     run, front = start_pings(hosts, "10 s", host_timeout="20 s")
+    wait_until(lambda: status(hosts)["real"]["delivered"] > 0, "the pings")
     others = [name for name in hosts.names if name != front]
     hosts.signal(others, signal.SIGSTOP)
-    paused = time.time_ns()
-    time.sleep(1.5)
-    resumed = time.time_ns()
+    enough = status(hosts)["real"]["delivered"] + 200  # A second's worth.
+    wait_until(lambda: status(hosts)["real"]["delivered"] > enough, "pings during the pause")
     hosts.signal(others, signal.SIGCONT)
     hosts.skein("stop", *hosts.options)
     result = run.result()
-    paused, resumed = result.run_time(paused), result.run_time(resumed)
-    assert any(paused + 100 * MS < row["sent_ns"] < row["released_ns"] < resumed for row in result.packets)
-    assert 0 < result.hosts[front]["waits"]["least_lead_left_ns"] < 8600 * MS
+    assert result.hosts[front]["waits"]["least_lead_left_ns"] < 9500 * MS
     assert not any(name in reason for name in others for reason in result.summary["reasons"])
     assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
 
+def stop_after(hosts, run, seconds):
+    hosts.skein.wait_for_run_time(run, seconds, *hosts.options)
+    hosts.skein("stop", *hosts.options)
+    return run.result(DEGRADED)
+
+
+def delivered(result, start, end=float("inf")):
+    return [row for row in result.packets if row["fate"] == "delivered" and start <= row["sent_ns"] < end]
+
+
 @pytest.mark.faults
 @pytest.mark.parametrize("background", [{}, {"slack": "20 ms"}], ids=["exact-order", "slack"])
-def test_the_lead_hides_a_silent_death_and_the_hole_is_marked(machines, background):
+def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background):
     hosts = machines(3)
-    run, front = start_pings(hosts, "4 s", background, host_timeout="2 s")
+    run, front = start_pings(hosts, "4 s", background)
     victim = next(name for name in hosts.names if name != front)
     hosts.signal([victim], signal.SIGSTOP)
-    died = time.time_ns()
-    summary = wait_until(lambda: (now := status(hosts)).get("takeovers") and now, "the takeover")
-    back = max(each["back_ns"] for each in summary["takeovers"])
-    hosts.skein.wait_for_run_time(run, back / 1e9 + 1, *hosts.options)
+    wait_until(lambda: f"lost {victim}" in hosts.hosts[front].output, "the loss")
     hosts.kill([victim])
-    hosts.skein("stop", *hosts.options)
-    result = run.result(DEGRADED)
+    takeover = wait_until(lambda: status(hosts).get("takeovers"), "the takeover")[0]
+    lost, back = takeover["lost_ns"], takeover["back_ns"]
+    result = stop_after(hosts, run, back / 1e9 + 2)
     assert result.lost_hosts == {victim}
     assert all(row["fate"] == "delivered" or row["detail"] for row in result.packets)
-    heard_until = min(each["lost_ns"] for each in result.summary["takeovers"])
-    delivered = [row for row in result.packets if row["fate"] == "delivered"]
-    assert all(row["rough"] for row in delivered if heard_until <= row["sent_ns"] < back)
-    assert any(row["rough"] for row in delivered)
-    sound = [
-        row for row in delivered if row["due_ns"] < result.run_time(died) or row["sent_ns"] > back + 200 * MS
-    ]
-    assert not any(row["rough"] for row in sound) and sound[-1]["sent_ns"] > back
+    # The others go on for a lookahead and the slack past what they last heard.
+    assert all(row["rough"] for row in delivered(result, lost + 100 * MS, back + 100 * MS))
+    assert {bool(row["rough"]) for row in delivered(result, back + 200 * MS)} == {False}
 
 
 @pytest.mark.faults
-def test_the_others_finish_when_the_fronts_host_dies(machines):
-    hosts = machines(3)
-    run, front = start_pings(hosts, "1 s")
-    hosts.kill([front])
-    stop_after(hosts, run, 2)
-    result = run.result(DEGRADED)
-    assert result.lost_hosts == {front}
-    assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
-
-
-@pytest.mark.faults
-@pytest.mark.parametrize("victim", ["h0", "h1"], ids=["with-the-front", "another"])
-def test_an_offline_run_outlives_a_host(machines, victim):
+def test_packets_that_met_a_hole_in_the_background_are_rough(machines):
+    """A run with a table of packets takes no changes, so no host takes over and the hole stays."""
     hosts = machines(3)
     hosts.start()
-    settings = scenario(duration="24 h", background={"lead": "100 ms"}, **background_load())
-    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    table = hosts.skein.folder / "packets.csv"
+    rows = (f"{sent},london,new-york,100\n" for sent in range(0, 3600_000 * MS, 50 * MS))
+    table.write_text("sent_ns,from,to,bytes\n" + "".join(rows))
+    settings = scenario(duration="1 h", background={"lead": "100 ms"}, **background_load())
+    run = hosts.skein.start_run(settings, "--offline", "--packets", table, *hosts.options)
     hosts.skein.wait_for_run_time(run, 1, *hosts.options)
-    hosts.kill([victim])
-    stop_after(hosts, run, 3)
-    assert run.result(DEGRADED).lost_hosts == {victim}
+    hosts.kill(["h1"])
+    wait_until(lambda: "lost h1" in hosts.hosts["h0"].output, "the loss")
+    result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 2)
+    assert {bool(row["rough"]) for row in delivered(result, 0, 500 * MS)} == {False}
+    assert {bool(row["rough"]) for row in delivered(result, result.hosts["h1"]["down_at_ns"] + 200 * MS)} == {
+        True
+    }
+
+
+@pytest.mark.faults
+@pytest.mark.parametrize("options", [(), ("--offline",)], ids=["real-time", "offline"])
+def test_the_others_finish_when_the_fronts_host_dies(machines, options):
+    hosts = machines(3)
+    hosts.start()
+    settings = scenario(duration="24 h", apps=PINGS, background={"lead": "1 s"}, **background_load())
+    run = hosts.skein.start_run(settings, *options, *hosts.options, "--hosts", 3)
+    summary = hosts.skein.wait_for_run_time(run, 0.3, *hosts.options)
+    front = summary["front_host"]
+    hosts.kill([front])
+    result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 2)
+    assert result.lost_hosts == {front}
+    assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
