@@ -44,8 +44,8 @@ void BucketWatch::begin_slot(const Slot& slot) {
   watched_ = std::move(kept);
 }
 
-std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, Lump lump, const Entry* real,
-                                                 Nanos waited) {
+[[gnu::noinline]] std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, Lump lump,
+                                                                   const Entry* real, Nanos waited) {
   const Nanos backlog = waited + backlog_at(buckets_.routers()[index_of(router)].busy_until, reached);
   const std::optional<TickTime> leaves = buckets_.pass_router(router, reached, lump);
   if (network_.is_satellite(router))
@@ -57,8 +57,8 @@ std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached,
   return leaves;
 }
 
-Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters, Lump lump,
-                                        const Entry* real, Nanos waited) {
+[[gnu::noinline]] Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters,
+                                                          Lump lump, const Entry* real, Nanos waited) {
   const Slot& slot = *epoch_->slot;
   const NodeId from = slot.links[link].from;
   const Nanos backlog = waited + backlog_at(buckets_.link_busy_until(link), enters);

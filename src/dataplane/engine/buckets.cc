@@ -116,7 +116,7 @@ bool Buckets::runs(const Slot& slot, NodeId satellite) const {
 // queues is set up beforehand. Other workers may still be reading those, from the slot before the present
 // one. The front has every link and no such neighbour, so it goes faster and copies the queues too.
 bool Buckets::prepare(const Epoch& first) {
-  constexpr size_t kMostLinks = 32, kFrontsSteps = 100;
+  constexpr size_t kMostLinks = 32, kFrontsSteps = 150;
   constexpr uint32_t kMostSatellites = 1024, kMostGateways = 16;
   const Slot& slot = *first.slot;
   ensure(slot.links.size() <= store_.most_links, "a slot has no more links than the scenario allows");
@@ -207,14 +207,14 @@ void Buckets::take_over(const Epoch& first) {
 }
 
 // Routers that had packets in the last epoch are likely to have more. Refreshing them in order of memory is
-// much cheaper than refreshing each on its first packet.
+// much cheaper than refreshing each on its first packet. But the front cannot stop for them all at once.
 void Buckets::refresh_busy_routers() {
   for (uint32_t word = 0; word < refreshed_.size(); ++word) {
     for (uint64_t bits = std::exchange(refreshed_[word], 0); bits != 0; bits &= bits - 1) {
       const NodeId router{word * 64 + std::countr_zero(bits)};
       take_care(router);
       if (routers_[index_of(router)].counts == RouterState::kNeedsCare) continue;
-      if (!network_.is_satellite(router) || runs(*epoch_->slot, router)) {
+      if (!runs_all_ && (!network_.is_satellite(router) || runs(*epoch_->slot, router))) {
         refresh(router);
       } else {
         count(index_of(router));
@@ -259,7 +259,7 @@ bool Buckets::may_outlive_far_host(const Link& link, const Limiter& limiter) con
          limiter.queue + limiter_of(link.from).queue > kSettleAhead;
 }
 
-void Buckets::refresh(NodeId router) {
+[[gnu::noinline]] void Buckets::refresh(NodeId router) {
   const Slot& slot = *epoch_->slot;
   const uint32_t number = index_of(router);
   const bool is_satellite = network_.is_satellite(router);
@@ -336,7 +336,8 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
                         isl_limiter(known, epoch, link.from, link.to), enters, lump);
 }
 
-Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump) {
+[[gnu::noinline]] Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter,
+                                                           TickTime enters, Lump lump) {
   const Slot& slot = *epoch_->slot;
   LinkOutlook outlook{cursor_, way.link.from, way.link.to, from_ticks(enters), limiter};
   const RunTime turn = from_ticks(std::max(enters, way.queue.busy_until));

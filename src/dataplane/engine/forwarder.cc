@@ -147,7 +147,7 @@ void Forwarder::send_leavers(RunTime window_start) {
   for (TimedPacket& one : std::span<TimedPacket>{leavers_.lost})
     my_.fates.drop(std::move(one.packet), one.time, Fate::kNoLink, Detail::kLoss);
   leavers_.lost.clear();
-  for (TimedPacket& one : leavers_.spent) my_.fates.buffers().give_back(std::move(one.packet));
+  for (Packet& packet : leavers_.spent) my_.fates.buffers().give_back(std::move(packet));
   leavers_.spent.clear();
 }
 
@@ -163,15 +163,16 @@ void Forwarder::drop_refused() {
   leavers_.refused.clear();
 }
 
-void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
+[[gnu::noinline]] void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
   if (!packet.is_real()) return my_.fates.drop(std::move(packet), time, fate, detail);
   my_.real_exits.drop(my_.real_exits.unwrap(std::move(packet), time), fate, detail);
 }
 
-std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
+// Its steps hand large records on, so it gains by having them inline. The rare ones are marked as not.
+[[gnu::flatten]] std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
-  if (RealPacket* const real = in_front(packet)) my_.desk->before_router(*real, node, reached);
+  if (RealPacket* const real = in_front(packet)) my_.desk->before_router(*real, packet.course, reached);
   if (ends_here(packet, reached)) return std::nullopt;
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
@@ -343,7 +344,7 @@ void Forwarder::hold_or_cross(TimedHop hop) {
   goes_on || hop.packet.is_real() ? unsure_.add(std::move(hop)) : cross(std::move(hop));
 }
 
-void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
+[[gnu::noinline]] void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
   if (meter_) meter_->between(*slot_, packet.course.node(), bucket_to).drop(my_.fates.lump_of(packet, time));
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
@@ -387,7 +388,7 @@ void Forwarder::cross(TimedHop hop) {
 
 // That a TTL ends is known a link ahead, so the answer can take the packet's place without breaking a
 // watermark. A gateway takes as long to answer as to relay.
-void Forwarder::expire(Packet packet, RunTime arrival, bool relays, Detail why) {
+[[gnu::noinline]] void Forwarder::expire(Packet packet, RunTime arrival, bool relays, Detail why) {
   const Network& network = my_.setup.network;
   const RunTime answered =
       network.is_satellite(packet.course.node()) ? arrival : arrival + network.scenario().gateway.delay;
@@ -400,12 +401,12 @@ void Forwarder::expire(Packet packet, RunTime arrival, bool relays, Detail why) 
     my_.dispatcher.add(std::move(*answer), answered, nullptr);
 }
 
-Detail Forwarder::why_spent(const Packet& packet, NodeId node) const {
+[[gnu::noinline]] Detail Forwarder::why_spent(const Packet& packet, NodeId node) const {
   return is_on_loop(my_.setup.network, *slot_, node, packet.to(), keys_.of(packet)()) ? Detail::kLoop
                                                                                       : Detail::kTtl;
 }
 
-Detail Forwarder::why_no_route(const Packet& packet) const {
+[[gnu::noinline]] Detail Forwarder::why_no_route(const Packet& packet) const {
   const Network& network = my_.setup.network;
   if (!packet.is_real() || !any_end_loses_queue(network)) return Detail::kNoRoute;
   const RealPacket& real = my_.pools.real[packet.buffer()];

@@ -6,6 +6,14 @@
 #include "model/routing/next_hop.hh"
 
 namespace skein {
+namespace {
+
+// The mark is in a cache line that a hop does not otherwise touch.
+void note_rough(RealPacket& packet, bool is_rough) {
+  if (is_rough) packet.is_rough = true;
+}
+
+}  // namespace
 
 FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
   for (const auto& [buckets, count] :
@@ -41,6 +49,7 @@ ColdBucket& FrontDesk::cold_link(uint32_t link) {
 
 // A page lies within one epoch, so its packets' columns hold.
 void FrontDesk::open_window() {
+  constexpr size_t kCopiesAhead = 32;
   const RunTime now = my_.arrivals.now();
   if (!Feed::starts_page(now)) return;
   Feed& feed = my_.lead.feed;
@@ -48,6 +57,7 @@ void FrontDesk::open_window() {
     const Feed::Page& page = feed.page(worker, now);
     for (const BucketSummary& summary : page.summaries) take(summary, now);
     for (const Copy& copy : page.copies) {
+      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy), 0, 0);
       if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
@@ -81,10 +91,8 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   }
   const Slot& slot = *epoch_->slot;
   for (const Packet* const packet : std::span{real_.begin(), end}) {
-    const RealPacket& real = keys.real[packet->buffer()];
     const uint32_t router = index_of(packet->course.node());
-    __builtin_prefetch(&real, 1);
-    __builtin_prefetch(&real.is_rough, 1);
+    __builtin_prefetch(&keys.real[packet->buffer()], 1);
     prefetch_port(slot, packet->course.node(), packet->course.column());
     fetch(slot.first_link[router], my_.buckets.routers()[router], my_.real_counts[router]);
     if (router >= cold_satellites_.size()) continue;
@@ -101,9 +109,10 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   }
 }
 
-void FrontDesk::before_router(RealPacket& packet, NodeId router, RunTime reached) {
+void FrontDesk::before_router(RealPacket& packet, Course course, RunTime reached) {
+  const NodeId router = course.node();
   const Entry& entry = packet.entry;
-  if (!std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
+  if (course.hops() <= 1 && !std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
       entry.from != entry.to) {
     if (const std::optional<PairRate> seen = pairs_.count({entry.from, entry.to}, entry.bytes, reached))
       sightings_.push_back({reached, *seen});
@@ -122,27 +131,27 @@ void FrontDesk::before_link(uint32_t link, TickTime enters) {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
-  packet.is_rough |= my_.lead.holes.has(reached);
+  note_rough(packet, my_.lead.holes.has(reached));
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
-  packet.is_rough |= std::ranges::binary_search(hot_->shed, number);
-  packet.is_rough |= cold_satellites_[number].pass(epoch_->satellite_limiter(router), packet.entry.bytes,
-                                                   reached, wait, my_.buckets.routers()[number].busy_until);
+  note_rough(packet, std::ranges::binary_search(hot_->shed, number));
+  note_rough(packet, cold_satellites_[number].pass(epoch_->satellite_limiter(router), packet.entry.bytes,
+                                                   reached, wait, my_.buckets.routers()[number].busy_until));
 }
 
 void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, Ticks wait) {
   if (hot_->links[link] != 0) return;
-  packet.is_rough |= std::ranges::binary_search(hot_->shed, bucket_of_link(my_.network, link));
-  packet.is_rough |= cold_link(link).pass(epoch_->link_limiter(link), packet.entry.bytes, enters, wait,
-                                          my_.buckets.link_busy_until(link));
+  note_rough(packet, std::ranges::binary_search(hot_->shed, bucket_of_link(my_.network, link)));
+  note_rough(packet, cold_link(link).pass(epoch_->link_limiter(link), packet.entry.bytes, enters, wait,
+                                          my_.buckets.link_busy_until(link)));
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
-  packet.is_rough |= my_.lead.holes.has(my_.arrivals.now());
+  note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
   if (from == to) {
-    packet.is_rough |= hot_->satellites[index_of(from)] == 0;
+    note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {
-    packet.is_rough |= hot_->links[link] == 0;
+    note_rough(packet, hot_->links[link] == 0);
   }
 }
 

@@ -40,7 +40,7 @@ class FrontDesk {
   // reads a dozen lines. Here the misses of a whole window overlap.
   void fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys);
   // For a real packet that is about to meet a router's own bucket, or a link's.
-  void before_router(RealPacket& packet, NodeId router, RunTime reached);
+  void before_router(RealPacket& packet, Course course, RunTime reached);
   void before_link(uint32_t link, TickTime enters);
   // For one that has just been charged to its router's own bucket, or to a link's, where it waits so long.
   void after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait);

@@ -369,14 +369,23 @@ HWY_NOINLINE void lose_in_block(Loop& loop, size_t count, const Addresses& block
   }
 }
 
-HWY_NOINLINE void end_spent_in_block(Loop& loop, size_t count) {
+// Returns a bit for each.
+HWY_NOINLINE uint64_t end_spent_in_block(Loop& loop, size_t count) {
+  const Wide d;
+  const Packet* const due = loop.due.data();
+  const auto last = hn::Set(d, kMaxHops), ended = hn::Set(d, index_of(Exit::kEnded));
   uint64_t spent = 0;
-  for (size_t place = 0; place < count; ++place) {
-    const bool is_last = loop.due[place].course.hops() == kMaxHops - 1;
-    spent |= uint64_t{is_last && std::bit_cast<FarEnd>(loop.far_ends[place]).exit() != Exit::kEnded} << place;
+  for (size_t place = 0; place < kBlock; place += kWide) {
+    const auto hops = bits<Course::kHopsAt, Course::kHopsBits>(d, load_courses(d, due + place));  // Plus one.
+    const auto exit = bits<FarEnd::kExitAt, 8>(d, hn::Load(d, &loop.far_ends[place]));
+    spent |= bits_of(d, hn::AndNot(hn::Eq(exit, ended), hn::Eq(hops, last))) << place;
   }
-  for (; spent != 0; spent &= spent - 1)
-    end_in(loop.leavers.spent, loop, hwy::Num0BitsBelowLS1Bit_Nonzero64(spent));
+  spent &= ~uint64_t{0} >> (kBlock - count);
+  Batch<Packet>& list = loop.leavers.spent;
+  list.make_room(kBlock);
+  for (uint64_t left = spent; left != 0; left &= left - 1)
+    list.append_in_room() = std::move(loop.due[hwy::Num0BitsBelowLS1Bit_Nonzero64(left)]);
+  return spent;
 }
 
 // Moves the block's packets to their far ends, and does the arithmetic of TimingWheel::add(). Returns a bit
@@ -415,8 +424,8 @@ HWY_INLINE uint64_t find_lists(Loop& loop) {
   return stay;
 }
 
-HWY_NOINLINE void file_block(Loop& loop, size_t count) {
-  const uint64_t in_block = ~uint64_t{0} >> (kBlock - count), stay = find_lists(loop);
+HWY_NOINLINE void file_block(Loop& loop, size_t count, uint64_t gone) {
+  const uint64_t in_block = (~uint64_t{0} >> (kBlock - count)) & ~gone, stay = find_lists(loop);
   TimingWheel& arrivals = loop.arrivals;
   const Packet* const block = loop.due.data();
   const auto moved = [&](uint64_t place) {
@@ -461,8 +470,7 @@ void run_blocks(Loop& loop) {
         number < loop.coming.size() ? loop.coming[number] : loop.due.data());
     if (loop.tallies.links != nullptr) count_block(loop, count, *block);
     if (!loop.losses.shares.empty()) lose_in_block(loop, count, *block);
-    if (loop.ends_spent) end_spent_in_block(loop, count);
-    file_block(loop, count);
+    file_block(loop, count, loop.ends_spent ? end_spent_in_block(loop, count) : 0);
     loop.due = loop.due.subspan(count);
     if (loop.chosen != nullptr) loop.chosen += count;
     last = std::exchange(block, std::exchange(next, last));

@@ -35,8 +35,8 @@ struct Leavers {
   std::array<Batch<TimedPacket>, index_of(Exit::kEnded) + 1> by_exit;
   // Plain packets that found a queue full, with when they reached its router.
   Batch<TimedPacket> refused{1024};
-  Batch<TimedPacket> lost{64};   // Likewise, those that a link lost.
-  Batch<TimedPacket> spent{64};  // Copies that have taken their last hop.
+  Batch<TimedPacket> lost{64};  // Likewise, those that a link lost.
+  Batch<Packet> spent{64};      // Copies that have taken their last hop.
 };
 
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a

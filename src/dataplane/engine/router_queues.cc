@@ -41,7 +41,7 @@ void RouterQueues::note_unsure(NodeId from, NodeId to, const Buckets::Outcome& b
   if_cut.push_back({epoch, *booking.arrival_before});
 }
 
-void RouterQueues::take(Packet packet, NodeId to, RunTime reached, TickTime enters) {
+[[gnu::noinline]] void RouterQueues::take(Packet packet, NodeId to, RunTime reached, TickTime enters) {
   RouterQueue& queue = queue_for(packet.course.node(), to);
   if (queue.barred == nullptr) bar(queue);
   advance(queue, reached);

@@ -7,10 +7,12 @@ void Tap::adopt(const Epoch& epoch) {
   hot_ = &lead_.plan.of(epoch);
   budget_.adopt(epoch, *hot_);
   has_hot_router_ = false;
-  const auto satellites = static_cast<uint32_t>(hot_->buckets->satellites.size());
-  for (uint32_t router = 0; router < hot_->routers.size() && !has_hot_router_; ++router)
-    has_hot_router_ =
-        hot_->routers[router] != 0 && (router >= satellites || buckets_.runs(*epoch.slot, NodeId{router}));
+  const Slot& slot = *epoch.slot;
+  const HotBuckets& hot = *hot_->buckets;
+  for (uint32_t satellite = 0; satellite < hot.satellites.size(); ++satellite)
+    has_hot_router_ |= hot_->routers[satellite] != 0 && buckets_.runs(slot, NodeId{satellite});
+  for (uint32_t uplink = slot.first_link[hot.satellites.size()]; uplink < hot.links.size(); ++uplink)
+    has_hot_router_ |= hot.links[uplink] != 0 && buckets_.runs(slot, slot.links[uplink].to);
 }
 
 bool Tap::meets_hot_bucket(const Packet& packet) const {

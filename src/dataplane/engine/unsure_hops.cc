@@ -2,7 +2,7 @@
 
 namespace skein {
 
-void UnsureHops::add(TimedHop hop) {
+[[gnu::noinline]] void UnsureHops::add(TimedHop hop) {
   if (std::ranges::any_of(ends_, [&](const SuddenEnds& ends) { return cuts(ends, hop); })) return;
   const RunTime arrival = hop.booking.arrival;
   held_.add({std::move(hop), arrival});

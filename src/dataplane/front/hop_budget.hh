@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "dataplane/front/hot_plan.hh"
@@ -28,10 +27,6 @@ class HopBudget {
   static Course limit(Course course, uint32_t hops) {
     if (course.hops() + hops < kMaxHops) course.set_hops(kMaxHops - hops);
     return course;
-  }
-  // For a copy that goes on into a new slot, where its route may be another.
-  static void lift(Course& course) {
-    if (!course.is_real() && course.hops() < kMaxHops) course.set_hops(std::min(course.hops(), 1U));
   }
 
  private:

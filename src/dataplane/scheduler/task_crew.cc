@@ -14,8 +14,6 @@ constexpr double kWorthAThread = 0.5;
 constexpr double kMostBusy = 0.75;
 // A core that would otherwise be idle is taken sooner.
 constexpr double kMostBusyWithSpares = 0.4;
-// One of a background that runs ahead costs only some of its lead.
-constexpr double kMostBusyWithLent = 0.65;
 constexpr unsigned kWorkersToLendOne = 4;
 constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
 
@@ -40,7 +38,7 @@ unsigned threads_wanted(const ThreadPlan& plan, bool polls, double in_tasks, dou
   const double wanted =
       std::ceil((polls ? in_tasks : in_tasks + in_others) / kMostBusyWithSpares) - (polls ? 0 : plan.workers);
   const double idle_cores = plan.io_threads - plan.lent_cores;
-  const double with_lent = std::min<double>(std::ceil(in_tasks / kMostBusyWithLent), plan.io_threads);
+  const double with_lent = std::min<double>(std::ceil(in_tasks / kMostBusy), plan.io_threads);
   return static_cast<unsigned>(
              std::max(std::clamp(wanted, 0.0, idle_cores), plan.lent_cores > 0 ? with_lent : 0)) +
          (polls ? workers_to_lend(plan, in_tasks, in_others) : 0);

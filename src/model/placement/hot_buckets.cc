@@ -1,6 +1,7 @@
 #include "model/placement/hot_buckets.hh"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
 #include <utility>
@@ -70,18 +71,14 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
   forecast_.update(*epoch.slot, epoch.start, epoch.end);
   carry_over(*epoch.slot);
 
-  Marks on_paths(hot_until_.size(), is_all_hot_ ? 1 : 0);
-  mark_on_paths(epoch, on_paths);
-  const Marks is_hot = is_all_hot_ ? on_paths : fit_front(epoch, on_paths);
-
   HotBuckets chosen;
+  const Marks is_hot = is_all_hot_ ? Marks(hot_until_.size(), 1) : fit_front(epoch, chosen.shed);
   for (uint32_t bucket = 0; bucket < is_hot.size(); ++bucket) {
     const Limiter limiter = limiter_of(epoch, bucket);
     if (is_hot[bucket] != 0) {
       hot_until_[bucket] =
           epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
     }
-    if (on_paths[bucket] > is_hot[bucket]) chosen.shed.push_back(bucket);
     const bool is_satellite = bucket < network_.satellites();
     (is_satellite ? chosen.satellites : chosen.links).push_back(hot_until_[bucket] > epoch.start ? 1 : 0);
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
@@ -116,8 +113,10 @@ bool HotChooser::may_fill(const Offer& offer, double real_bps, const Limiter& li
   return may_hold(limiter.queue, offer, real_bps, rate_bps);
 }
 
-void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
-  const std::vector<float> real_bps = paths_.most_bps(epoch);
+HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, bool with_pairs_rates) const {
+  Marks is_hot(hot_until_.size());
+  const std::vector<float> real_bps =
+      with_pairs_rates ? paths_.most_bps(epoch) : std::vector<float>(is_hot.size());
   const Offer& unseen = forecast_.unseen();
   std::vector<std::pair<double, uint32_t>> waits;
   for (const auto& [pair, way] : paths_.ways()) {
@@ -141,6 +140,7 @@ void HotChooser::mark_on_paths(const Epoch& epoch, Marks& is_hot) const {
       if ((sum_s += wait_s) > kMostUnseenWaitS) is_hot[bucket] = 1;
     }
   }
+  return is_hot;
 }
 
 // Those that the background alone may fill.
@@ -166,9 +166,11 @@ HotChooser::Marks HotChooser::keep_between(const Epoch& epoch, const Marks& on_p
   return is_busy;
 }
 
-// Without a list of pairs, any busy bucket may be on a new pair's path. If the front has no room for them
-// all, those go first, and then the busiest on the paths.
-HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, Marks on_paths) const {
+// Without a list of pairs, any busy bucket may be on a new pair's path. If the front has no room for all,
+// those go first. Then go the ones that only real load could fill, which a cold bucket notices, and last the
+// rest. Of each kind the busiest goes first.
+HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, std::vector<uint32_t>& shed) const {
+  Marks on_paths = find_on_paths(epoch, true);
   const auto with_paths = [&](Marks others) {
     std::ranges::transform(others, on_paths, others.begin(), std::bit_or{});
     return others;
@@ -178,18 +180,27 @@ HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, Marks on_paths) cons
   if (network_.scenario().talking_pairs.empty()) {
     if (Marks all = with_paths(is_busy); fits(all)) return all;
   }
-  std::vector<std::pair<float, uint32_t>> by_load;
+  const Marks by_itself = find_on_paths(epoch, false);
+  std::array<std::vector<std::pair<float, uint32_t>>, 2> kinds;
   for (uint32_t bucket = 0; bucket < on_paths.size(); ++bucket) {
-    if (on_paths[bucket] != 0) by_load.emplace_back(forecast_.offers()[bucket].bps, bucket);
+    if (on_paths[bucket] != 0)
+      kinds.at(by_itself[bucket]).emplace_back(forecast_.offers()[bucket].bps, bucket);
   }
-  std::ranges::sort(by_load);
+  for (auto& kind : kinds) std::ranges::sort(kind);
   while (true) {
     // That search is slow, and cannot help if these alone are too many.
     if (fits(on_paths)) {
-      if (Marks needed = with_paths(keep_between(epoch, on_paths, is_busy)); fits(needed)) return needed;
+      if (Marks needed = with_paths(keep_between(epoch, on_paths, is_busy)); fits(needed)) {
+        std::ranges::sort(shed);
+        return needed;
+      }
     }
-    for (const size_t kept = by_load.size() * 3 / 4; by_load.size() > kept; by_load.pop_back())
-      on_paths[by_load.back().second] = 0;
+    auto& kind = kinds[kinds[0].empty() ? 1 : 0];
+    for (const size_t kept = kind.size() * 3 / 4; kind.size() > kept; kind.pop_back()) {
+      const uint32_t bucket = kind.back().second;
+      on_paths[bucket] = 0;
+      if (by_itself[bucket] != 0) shed.push_back(bucket);
+    }
   }
 }
 

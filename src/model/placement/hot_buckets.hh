@@ -20,7 +20,8 @@ inline constexpr double kMostFrontHops = 20e6;
 struct HotBuckets {
   std::vector<uint8_t> satellites, links;          // 1 if hot.
   std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate. Under 1.
-  std::vector<uint32_t> shed;  // The buckets on known paths that the front has no room for, in order.
+  std::vector<uint32_t>
+      shed;  // In order: those that their own background needs hot, with no room in the front.
 
   bool operator==(const HotBuckets&) const = default;
 };
@@ -45,10 +46,10 @@ class HotChooser {
   Offer offer_to(uint32_t bucket) const;
   bool is_managed(const Epoch& epoch, uint32_t bucket) const;
   bool may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const;
-  void mark_on_paths(const Epoch& epoch, Marks& is_hot) const;
+  Marks find_on_paths(const Epoch& epoch, bool with_pairs_rates) const;
   Marks find_busy(const Epoch& epoch) const;
   Marks keep_between(const Epoch& epoch, const Marks& on_paths, Marks is_busy) const;
-  Marks fit_front(const Epoch& epoch, Marks on_paths) const;
+  Marks fit_front(const Epoch& epoch, std::vector<uint32_t>& shed) const;
   void carry_over(const Slot& slot);
 
   const Network& network_;

@@ -141,6 +141,7 @@ class CrewUnderLoad {
     return count;
   }
   Nanos nap() const { return crew_.nap(); }
+  const TaskCrew* operator->() const { return &crew_; }
 
  private:
   const ThreadPlan plan_;
@@ -171,6 +172,25 @@ TEST(TaskCrew, SpareThreadsSleepUntilTheirWorkComes) {
   EXPECT_EQ(napping.awake(), 2);
   napping.after(1s, 1, 0.5);
   EXPECT_EQ(napping.awake(), 4);
+}
+
+TEST(TaskCrew, AFrontsEdgeBorrowsTheLastWorkersCoresOnlyWhileItNeedsThem) {
+  const ThreadPlan host{
+      .workers = 5, .io_threads = 2, .lent_cores = 2, .own_cores = {9, 8, 7, 6, 5, 4, 3}, .nap = 0ns};
+  EXPECT_EQ(host.of_background().own_cores, (Cores{9, 8, 7, 6, 5}));
+  EXPECT_EQ(host.of_front().own_cores, (Cores{4, 3, 5, 6}));
+
+  CrewUnderLoad crew{host.of_front()};
+  EXPECT_EQ(crew.after(1s, 0.7), 1);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 1), 2);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+  EXPECT_FALSE(crew->is_off_duty(2));
+  EXPECT_TRUE(crew->is_off_duty(3));
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 9), 3);
+  EXPECT_EQ(crew->borrowed_cores(), 2);
+  crew.after(10s, 0.1);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
 }
 
 TEST(TaskCrew, ThreadsThatMayPollDoSoOnlyWhileTasksKeepThemBusy) {
