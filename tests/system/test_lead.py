@@ -1,6 +1,7 @@
 """A lead's hot and cold buckets against the exact model, and what a result says when they fall short."""
 
 import csv
+import random
 import statistics
 
 import pytest
@@ -52,6 +53,48 @@ def test_each_pair_waits_and_loses_as_in_the_exact_model(skein, name, load, real
         found = figures(ahead, f"e{sender}")
         assert found == (pytest.approx(wait, abs=0.3), pytest.approx(loss, abs=1))
     assert ahead.summary["real"]["rough"] == 0 and not ahead.summary["exact"]
+
+
+# With the far load, the front has no room to carry copies to their ends before each slot ends.
+@pytest.mark.parametrize("far_mbps", [0.01, 400])
+def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_model(skein, far_mbps):
+    places = {"w": (40, -5), "e": (45, 35), "x": (-40, 150), "y": (-40, -90)}
+    flows = [("w", "e", 45, 300), ("e", "gateway", 45, 300), ("x", "y", far_mbps, 64)]
+    link = {"rate": "50 Mbit/s", "queue": "20 ms"}
+    shell = {"name": "s", "altitude": "1000 km", "inclination": 53, "planes": 16, "per_plane": 16}
+    settings = {
+        "time": {"dilation": 150, "epoch": "20 ms"},
+        "handover": {"slot": "45 s"},
+        "shells": [{**shell, "phasing": 1}],
+        "isl": link,
+        "gateway": {**link, "antennas": 1},
+        "gateways": [{"name": "g", "lat": 48, "lon": 8}],
+        "endpoints": [
+            *({"name": name, "lat": lat, "lon": lon} for name, (lat, lon) in places.items()),
+            {"name": "v", "gateway": "g"},
+        ],
+        "terminals": [
+            {"name": f"at-{name}", "count": 30, "lat": lat, "lon": lon, "radius": "50 km"}
+            for name, (lat, lon) in places.items()
+        ],
+        "traffic": [
+            {
+                "from": f"at-{a}",
+                "to": f"at-{b}" if b in places else b,
+                "rate": f"{mbps} Mbit/s",
+                "size": f"{size} B",
+            }
+            for a, b, mbps, size in flows
+        ],
+    }
+    draw = random.Random(1)
+    packets = [(sent, a, b, 500) for a, b in ("we", "ev") for sent in draw.sample(SPAN, 7000)]
+    exact = run(skein, settings, packets, {})
+    ahead = run(skein, settings, packets, {**LEAD, "pairs": [["w", "e"], ["e", "v"], ["x", "y"]]})
+    for sender in "we":
+        wait, loss = figures(exact, sender)
+        assert wait > 5
+        assert figures(ahead, sender) == (pytest.approx(wait, abs=0.15), pytest.approx(loss, abs=1))
 
 
 def test_a_short_queue_drops_packets_at_a_moderate_load(skein):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dataplane/front/hop_budget.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 #include "model/link/link_end.hh"
 
@@ -70,8 +71,10 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
   if (crossing != 0 && crossing != packets.size()) std::partition(packets.begin(), packets.end(), crosses);
   send_within(packets.subspan(crossing), present, from, owner);
   const NodeId first_gateway{setup_.network.satellites()};
+  const bool limits_copies = setup_.limits_copies();
   for (TimedPacket& one : packets.first(crossing)) {
     Course& course = one.packet.course;
+    if (limits_copies) HopBudget::lift(course);
     course.aim_at(column_of[index_of(one.packet.to())]);
     if (course.node() >= first_gateway) prefetch_port(next, course.node(), course.column());
   }
@@ -98,6 +101,7 @@ void Dispatcher::aim(Waiting& waiting) {
   Packet& packet = waiting.packet;
   const NodeId to = packet.to();
   packet.course.aim_at(waiting.slot->column_of[index_of(to)]);
+  if (setup_.limits_copies()) HopBudget::lift(packet.course);
   if (!is_bound_to_satellite(network, to)) return;
 
   const uint32_t terminal = network.terminal_of(to);

@@ -76,6 +76,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   if (my_.tap != nullptr) my_.tap->copy(due, window_start);
+  if (my_.desk != nullptr) my_.desk->limit_lifted_copies(due, window_start);
   my_.desk != nullptr ? my_.desk->fetch_for_real_hops(due, keys_) : fetch_real_packets(due);
   unsure_.look_ahead(window_start);
   if (meter_ && my_.setup.network.scenario().control.balances)
@@ -261,11 +262,9 @@ void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_t
   overflow(std::move(packet), now, bucket_to, rule);
 }
 
-// At its last hot bucket, a copy's original is copied again as it returns.
-void Forwarder::count_return(Packet& packet, RunTime reached) {
+void Forwarder::count_return(const Packet& packet, RunTime reached) {
   counts_for(packet, packet.course.node()).count_return(my_.fates.lump_of(packet, reached));
-  if (my_.setup.limits_copies() && !packet.is_real() && packet.course.hops() == kMaxHops - 1)
-    packet.course.count_hop();
+  if (my_.tap != nullptr) my_.tap->note_return(packet);
 }
 
 void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {

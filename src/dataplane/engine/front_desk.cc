@@ -25,7 +25,9 @@ FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
 
 void FrontDesk::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
-  hot_ = my_.lead.plan.of(epoch).buckets.get();
+  const HotSet& hot = my_.lead.plan.of(epoch);
+  hot_ = hot.buckets.get();
+  budget_.adopt(epoch, hot);
   if (epoch.start == epoch.slot->start) renumber_links(*epoch.slot);
 }
 
@@ -61,6 +63,14 @@ void FrontDesk::open_window() {
       if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
+  }
+}
+
+void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
+  if (window_start >= epoch_->slot->start + kLongestFlight) return;
+  for (Packet& packet : due) {
+    if (HopBudget::is_lifted(packet.course))
+      packet.course = HopBudget::limit(packet.course, budget_.hops_for(packet.course));
   }
 }
 

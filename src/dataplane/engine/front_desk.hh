@@ -8,6 +8,7 @@
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
 #include "dataplane/front/cold_bucket.hh"
+#include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/front/pair_meter.hh"
 #include "dataplane/packet/split_keys.hh"
@@ -35,6 +36,8 @@ class FrontDesk {
   // Before and after each window.
   void open_window();
   void close_window(RunTime now);
+  // Before their hops, gives the copies that have come into a new slot the budgets of their new routes.
+  void limit_lifted_copies(std::span<Packet> due, RunTime window_start);
 
   // The background's threads leave little of the front's state in the shared cache, and a real packet's hop
   // reads a dozen lines. Here the misses of a whole window overlap.
@@ -64,6 +67,7 @@ class FrontDesk {
   std::vector<ColdBucket> cold_satellites_, cold_links_;
   std::vector<std::pair<uint32_t, Ends>> used_links_;  // Of those, in this slot.
   Batch<const Packet*> real_;                          // Of this window.
+  HopBudget budget_{my_.network.scenario().background};
   PairMeter pairs_;
   HotPlan::Sightings sightings_;  // That the plan has yet to get.
 };

@@ -19,6 +19,10 @@ class Tap {
   void adopt(const Epoch& epoch);
   // Before their hops, copies the packets that are about to meet a hot bucket, and have no copy on its way.
   void copy(std::span<const Packet> due, RunTime window_start);
+  // For a packet that waited for a link in vain, and is to look up its route again. Its copy does so too.
+  void note_return(const Packet& packet) {
+    if (hot_->routers[index_of(packet.course.node())] != 0) keys_.buffers[packet.buffer()].set_copied(true);
+  }
   // Once the worker has run the windows before `now`.
   void close_window(RunTime now);
   // Gives the front the pages that are closed.

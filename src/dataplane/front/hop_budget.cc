@@ -10,7 +10,7 @@ namespace skein {
 void HopBudget::adopt(const Epoch& epoch, const HotSet& hot) {
   slot_ = epoch.slot.get();
   if (std::exchange(hot_, &hot) != &hot) std::ranges::fill(known_, 0);
-  has_one_route_ = applies_ && slot_->routes.forks == nullptr;
+  knows_ends_ = applies_ && slot_->routes.forks == nullptr && !hot.buckets->carries_to_ends;
 }
 
 uint32_t HopBudget::hops_from(NodeId router, uint32_t column) const {

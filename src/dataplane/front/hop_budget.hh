@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "dataplane/front/hot_plan.hh"
@@ -14,9 +15,9 @@ class HopBudget {
   explicit HopBudget(const Background& background) : applies_(background.hot != 0) {}
 
   void adopt(const Epoch& epoch, const HotSet& hot);
-  // From its router up to its last hot bucket, or kMaxHops if that is not known.
+  // From its router up to its last hot bucket, or kMaxHops if it is to go to its end.
   uint32_t hops_for(Course course) {
-    if (!has_one_route_) return kMaxHops;
+    if (!knows_ends_) return kMaxHops;
     const uint64_t key = uint64_t{index_of(course.node())} << Course::kIndexBits | course.column();
     uint64_t& known = known_[key * 0x9e3779b97f4a7c15 >> (64 - kPlaceBits)];
     if (known >> 8 != key || known == 0) [[unlikely]]
@@ -28,6 +29,11 @@ class HopBudget {
     if (course.hops() + hops < kMaxHops) course.set_hops(kMaxHops - hops);
     return course;
   }
+  // For a copy that goes on into a new slot, where its route may be another. The front then limits it afresh.
+  static void lift(Course& course) {
+    if (!course.is_real() && course.hops() < kMaxHops) course.set_hops(std::min(course.hops(), 1U));
+  }
+  static bool is_lifted(Course course) { return !course.is_real() && course.hops() < kMaxHops / 2; }
 
  private:
   static constexpr int kPlaceBits = 15;
@@ -37,7 +43,7 @@ class HopBudget {
   const bool applies_;
   const Slot* slot_ = nullptr;
   const HotSet* hot_ = nullptr;
-  bool has_one_route_ = false;
+  bool knows_ends_ = false;
   std::vector<uint64_t> known_ = std::vector<uint64_t>(1 << kPlaceBits);  // A key, over a byte of hops.
 };
 

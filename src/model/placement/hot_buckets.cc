@@ -84,6 +84,9 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
         .push_back(static_cast<float>(std::min(offer_to(bucket).bps / limiter.rate_bps(), kMostLoad)));
   }
+  // A slot's planned end is used, since a change may be known to the run sooner than to its replay.
+  chosen.carries_to_ends = epoch.end > epoch.slot->end - kLongestFlight &&
+                           forecast_.hops_through(is_hot, true) <= kMostFrontHops / 4;
   if (last_ == nullptr || *last_ != chosen) last_ = std::make_shared<const HotBuckets>(std::move(chosen));
   return last_;
 }

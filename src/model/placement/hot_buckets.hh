@@ -22,6 +22,9 @@ struct HotBuckets {
   std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate. Under 1.
   std::vector<uint32_t>
       shed;  // In order: those that their own background needs hot, with no room in the front.
+  // Copies go on past their last hot bucket. Near a slot's end that is more exact, as new routes may lead
+  // them to others, so it is done if the front has ample room.
+  bool carries_to_ends = false;
 
   bool operator==(const HotBuckets&) const = default;
 };
