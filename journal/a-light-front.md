@@ -27,3 +27,37 @@ In real time, by `perf` on a busy machine, the front's thread was full from the 
 | Ending them, in a second turn of the wheel | 6% | 2% |
 
 **The limit.** Only the first two rows' buckets can hold a queue: 8 M hops a second on Halyard, and 2.4 M on Mainsail. At the workers' 26 ns that is 0.21 and 0.06 of a core. So the front was given 3 and 19 times what it needed, and three times that again around each slot's end, at about twice the cost.
+
+## What was changed
+
+| change | by itself | why it is right |
+|---|---|---|
+| A pair counts at the most that it has sent in 10 ms, and not at its links' rates. A cold bucket's background is a fluid | Hops fell from 26 to 16 M a second on Halyard, and from 45 to 5.4 M on Mainsail. Hot buckets fell from 29 to 10, and from 912 to 12 | The old cold bucket slowed each real packet by 1/(1 - load), which overstates a burst's wait. So every bucket that a server could burst into had to be hot. Now a burst waits only for itself, and only the background's part of a wait makes it rough |
+| The workers look up where a copy ends | It takes a third off the front's thread | |
+| A copy is not carried to its end in a slot's last 200 ms | The bursts of 57 M hops a second go | See below |
+| A spent copy ends in the block that makes its last hop | It saves a turn of the wheel | |
+| A window's real hops fetch their dozen cache lines together | Not timed alone. On a busy machine one of those reads had cost 380 ns | |
+| The front sets up a new slot's links over 20 ms, queues included, and refreshes a router as it meets it | Not timed alone. It had done 50,000 links at the slot's start | The queues of routers that had packets meanwhile are copied again |
+| The last workers lend their cores to the edge | Mainsail's edge had one thread, where it needs three to five | |
+| Only slabs that run a hot bucket look for copies | One hot uplink had made every slab look | |
+
+### Copies at a slot's start
+
+A budget of hops is for one slot's route. The first front was safe, and carried every copy of the last 200 ms to its end. To try cheaper rules, a moving sky had slots of 300 ms, links of 50 Mbit/s with 45 of background, and real flows of 10. Cells are the worst pair's error of mean wait in ms, for two seeds. The exact model itself moves by 0.04 or less when real packets come 3 µs later.
+
+| a copy that meets a slot's start | only the gateway's link is full | so are the links between satellites | cost on Halyard |
+|---|---|---|---|
+| Has been carried on for 200 ms | 0, 0 | 0, 0 | Five times the hops, for 250 ms |
+| Goes on to its end. If it misses its antenna it ends, and its original is copied again | **0.47, 0.66** | **0.95, 0.58** | Real packets up to 19 ms late at each slot's start |
+| The same, but keeps the hops that it had left | 0.47, 0.66 | **5.3, 4.9** | None |
+| **Gets its new route's budget, and goes on if it misses its antenna** | 0.003, 0.003 | 0.06, 0.06 | A lookup for each |
+
+All of those runs were `valid`. The rings do not move, and Halyard's error was 0.11 ms under the second and third rules alike, so neither showed the fault, and the second rule was in use for a while. Real load lengthens only the front's queue, so far more copies miss an antenna than originals do. `test_lead.py` now has this sky. The first rule is still used where it takes under 5 M hops a second.
+
+That sky also shows a bias that any cold bucket has. With the gateway's link hot and the fast links before it cold, real packets lost 0.4 to 0.9 points more than the exact model's 7, in a still sky too. With `hot = "1 %"` the error is 0. The likely cause is that a shared link spaces real and synthetic packets out by microseconds, which changes whom a full queue drops.
+
+### A bound
+
+The chooser forecasts the hops that a choice gives the front, and keeps them under 20 M a second. The number is fixed, since a replay on another machine must choose the same. Full buckets off the known paths go first, then those that only real load could fill, and then the rest, whose real packets are all marked rough. So too much load gives a `late` run with rough packets, and not one in which every packet is seconds late.
+
+The first order shed the busiest buckets first, which are the ones that matter. With Halyard's 42 pairs listed, one slot's detours passed the bound, and 3.2% of a pair was rough. It is now 0.3%.
