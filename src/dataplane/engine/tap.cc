@@ -60,9 +60,10 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
 // A bucket that turns hot with the next epoch starts from its last summary.
 void Tap::close_window(RunTime now) {
   if (!Feed::starts_page(now)) return;
+  const size_t last_copies = page_->copies.size();
   page_start_ = now;
   page_ = &lead_.feed.page(buckets_.worker(), now);
-  page_->copies.clear();
+  lead_.spares.renew(page_->copies, last_copies + last_copies / 8);
   page_->summaries.clear();
   if (now.time_since_epoch() % kSummaryEvery == Nanos{0} || now == epoch_->end) summarise(now);
 }

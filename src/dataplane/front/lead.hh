@@ -4,6 +4,7 @@
 #include "dataplane/front/feed.hh"
 #include "dataplane/front/holes.hh"
 #include "dataplane/front/hot_plan.hh"
+#include "dataplane/front/spare_lists.hh"
 
 namespace skein {
 
@@ -23,6 +24,7 @@ struct Lead {
   const EngineSetup& setup;
   Feed feed;
   HotPlan plan;
+  SpareLists spares;
   Holes holes;
 };
 
