@@ -33,7 +33,7 @@ Real paths see 15 to 27% of all hops, so to forward at all of them is no small j
 | The copy made in the vector loop | A pass before it, which reads one byte for a packet | The hop's code is untouched |
 | A second timeline for the front | One, shared. The front ignores who runs what | Slots would be built twice |
 
-Only reading a backlog, the seventh row, misses a bucket that real load overfills, and so would not mark its packets as rough. Hence a real packet takes 1/(1 - load) of its time at a cold bucket.
+Only reading a backlog, the seventh row, misses a bucket that real load overfills, and so would not mark its packets as rough. Hence a real packet took 1/(1 - load) of its time at a cold bucket, until [a fluid replaced that](a-light-front.md).
 
 ## With every bucket hot
 
@@ -106,7 +106,7 @@ bbf7e6d4 with a lead of 1 s and no listed pairs, against 60c2cf0a with none, in 
 | Mainsail at 0.05, 10 s | 0.17%, 0.13%, 0.67%, all `late` | 89%, 89%, 92% |
 
 **So at the benchmarks' loads a lead is far worse than none.** In Halyard's runs the first reason of the verdict was late real packets, and not late releases, so the background kept up and the front did not.
-The likely cause, not yet profiled: the front is one worker, and by its forecast it gets 6% of Halyard's hops and 21% of Mainsail's, which at 1.6 is about 20 million a second. It needs fewer hops, cheaper ones, or more workers.
+[The profile, and the cure](a-light-front.md), came later. The guess was: the front is one worker, and by its forecast it gets 6% of Halyard's hops and 21% of Mainsail's, which at 1.6 is about 20 million a second. It needs fewer hops, cheaper ones, or more workers.
 
 ## Not built
 

@@ -14,6 +14,8 @@
 
 Paths include the detours of packets in flight for 200 ms after a slot starts. A bucket stays hot for 200 ms and its queue's length. With `pairs`, a full bucket off their paths is hot only if background carries an effect through it, from one hot bucket to another.
 
+A pair that is not listed has since come to count at its measured rate, and the choice has a bound: see [the front's costs](a-light-front.md). The figures here are from before that.
+
 ## The rules that were tried
 
 `bench/lead_error.py`, with pairs listed and seed 1. Cells are the worst pair's errors. The rings are `cross3`, `between` and `knock-on` at six loads, for 10 s. Halyard ran 4 s at scale 1. The share is of the forecast hops, from each flow's first hot bucket to its last, and is not a count of the front's.
