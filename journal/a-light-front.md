@@ -61,3 +61,20 @@ That sky also shows a bias that any cold bucket has. With the gateway's link hot
 The chooser forecasts the hops that a choice gives the front, and keeps them under 20 M a second. The number is fixed, since a replay on another machine must choose the same. Full buckets off the known paths go first, then those that only real load could fill, and then the rest, whose real packets are all marked rough. So too much load gives a `late` run with rough packets, and not one in which every packet is seconds late.
 
 The first order shed the busiest buckets first, which are the ones that matter. With Halyard's 42 pairs listed, one slot's detours passed the bound, and 3.2% of a pair was rough. It is now 0.3%.
+
+## In real time
+
+On a quiet guest with 32 EPYC cores and no AVX-512, skein had 16 cores and the applications the rest. The lead was 1 s, no pairs were listed, and each row is one run of 12 s or less with seed 1. Offline, those 16 cores carry Halyard at scale 2.86.
+
+The first try had copies that went to their ends at a slot's start, and none of the changes to the vector loop, the refreshing of routers or the slabs that look for copies.
+
+| first try | late real packets | the front's thread | least lead left | what held it up |
+|---|---|---|---|---|
+| Halyard at 0.01, with no lead: the floor | 0.014% | | | |
+| Halyard at 1.6 | 3.5% | 59% busy | 884 ms | Each slot's start, for up to 19 ms |
+| At 2.0, with a stop of 200 ms | 23% | 56% | Used up | The workers' mean pace |
+| At 2.3 | 41% | 58% | Used up | The same |
+| Mainsail at 0.05 | 24% | 94% | 977 ms | 400,000 real packets a second filled the front |
+| At 0.1 | 70% | Full | Used up | That, and eight workers were too few once five had lent their cores |
+
+Offline, 4 s of Halyard at 2.3 took 15 workers 3.39 s with no lead, and 3.75 s with one: feeding cost 11%.
