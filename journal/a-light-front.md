@@ -62,6 +62,18 @@ The chooser forecasts the hops that a choice gives the front, and keeps them und
 
 The first order shed the busiest buckets first, which are the ones that matter. With Halyard's 42 pairs listed, one slot's detours passed the bound, and 3.2% of a pair was rough. It is now 0.3%.
 
+## Against the exact model
+
+`bench/lead_error.py --duration 7`, with seeds 1 to 3. Cells are the worst pair's errors, in ms and points.
+
+| case | listed | learnt |
+|---|---|---|
+| Nine rings at six loads | All 162 are `valid`: 0.05, 0.32 | 95 are `valid`: 0.16, 0.32. 67 are `late`, and 38 of those miss the aim |
+| Halyard at 1 | 0.09, 0.55; 0.05, 0.30; 0.10, 0.61 | 0.13, 0.79; 0.08, 0.48; 0.12, 0.67 |
+| Mainsail at 0.05 | 0.12, 0.91; 0.11, 0.61; 0.12, **1.36** | 0.12, 0.91; 0.08, 0.61; 0.12, **1.36** |
+
+All of the benchmarks' runs are `valid`, and one pair in 400 misses the aim of 1 point, in one seed. A ping has 330 packets in such a run, so that is four or five of them. The stand-ins for downloads are paced. Real TCP in its first lead is rougher: in runs of 10 to 12 s, up to 1.8% of a download's packets.
+
 ## In real time
 
 On a quiet guest with 32 EPYC cores and no AVX-512, skein had 16 cores and the applications the rest. The lead was 1 s, no pairs were listed, and each row is one run of 12 s or less with seed 1. Offline, those 16 cores carry Halyard at scale 2.86.
