@@ -61,7 +61,9 @@ def test_a_run_knows_what_lumps_add_to_the_wait_along_five_links(skein, mbps, st
 
 def test_the_sampled_packets_own_delay_is_judged_too(skein):
     result = skein.run(five_links(96, background={"sample": 0.2}), "--offline", expect=LATE)
-    assert estimate(result, "sampled")["wait_ns"] > MS / 2
+    whole = skein.run(five_links(96), "--offline").summary["synthetic"]
+    off = result.summary["synthetic"]["mean_delay_ns"] - whole["mean_delay_ns"]
+    assert estimate(result, "sampled")["wait_ns"] == pytest.approx(off, rel=0.35)
 
 
 def test_two_events_that_shorten_a_queue_together_make_the_run_late(skein):

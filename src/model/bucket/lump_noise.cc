@@ -42,7 +42,7 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
   }
 
   if (!packet.is_dropped()) {
-    error.wait_ticks = kOfEstimate * share_of_lumps * distance;
+    error.wait_ticks = kOfEstimate * share_of_lumps * distance + others;  // Those go ahead of it.
     variance_ += work * others;
     return error;
   }
