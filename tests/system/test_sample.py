@@ -78,7 +78,8 @@ def test_a_sampled_packet_takes_only_its_own_time_on_idle_links_or_its_delay_is_
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
 def test_an_overload_loses_and_delays_as_much_as_the_whole_load(skein, size, sample):
     whole, sampled = (
-        send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4)) for k in (1, sample)
+        send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4), expect=status)
+        for k, status in ((1, VALID), (sample, LATE))
     )
     assert loss(sampled.summary["real"]) == pytest.approx(0.2, abs=0.03)
     assert loss(sampled.summary["synthetic"]) == pytest.approx(loss(whole.summary["synthetic"]), abs=0.01)

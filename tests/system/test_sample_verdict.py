@@ -1,6 +1,7 @@
 """A sampled run is within 0.5 ms and 1 point of the whole load, or else its verdict is `late`."""
 
 import csv
+import random
 import statistics
 
 import pytest
@@ -47,6 +48,26 @@ def test_a_run_is_late_if_lumps_share_out_a_full_queues_loss_wrongly(skein, sett
     assert estimate(sampled)["loss"] > 0.01
     assert sampled.summary["blame"]["cause"] == "lumps"
     assert "lumps" not in whole.summary
+
+
+def in_tandem(skein, mbps, **options):
+    """Whole and sampled runs of a Poisson flow that shares a link with 500 Mbit/s, which `mbps` more then join."""
+    draw = random.Random(1)
+    packets = [Packet(draw.randrange(3000 * MS), "e0", "e5", 1500) for _ in range(7500)]
+    groups = [{"name": f"g{k}", "count": 20, "lat": 0, "lon": 15 * k} for k in (0, 1, 4, 5)]
+    traffic = [
+        {"from": sender, "to": to, "rate": f"{rate} Mbit/s", "size": "1200 B"}
+        for sender, to, rate in (("g0", "g5", 500), ("g1", "g4", mbps))
+    ]
+    settings = ring(0, terminals=groups, traffic=traffic, **FAST)
+    whole = send(skein, settings, packets)
+    return whole, send(skein, settings | {"background": {"sample": 0.1}}, packets, **options)
+
+
+def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein):
+    whole, sampled = in_tandem(skein, 700, expect=LATE)
+    assert loss(sampled.summary["real"]) - loss(whole.summary["real"]) > 0.01
+    assert estimate(sampled)["loss"] > 0.01
 
 
 @pytest.mark.parametrize("mbps, status", [(50, 0), (95, LATE)])

@@ -16,7 +16,14 @@ double misplaced_drops(const LumpError& sum) {
   const auto drops = static_cast<double>(sum.drops);
   const double undue = 1e-6 * static_cast<double>(sum.undue_drops),
                more = 1e-6 * static_cast<double>(sum.by_spacing);
-  return more >= 0 ? std::abs(more - undue) : std::min(undue - more * drops / (drops - more), drops);
+  const double estimate =
+      more >= 0 ? std::abs(more - undue) : std::min(undue - more * drops / (drops - more), drops);
+  // A packet keeps others off the link before a full queue, and so finds room more often, but not among
+  // lumps. That is from none to all of its drops, and nothing measures it. A larger share would fail every
+  // sample of Halyard: see journal/bugs/sample-drops-too-many-behind-a-link.md.
+  constexpr double kLeastShare = 0.1;
+  const bool are_whole = sum.subject.from != kNoNode || sum.subject.entry != LumpError::Subject::kNoEntry;
+  return std::max(estimate, are_whole ? kLeastShare * drops : 0);
 }
 
 }  // namespace
