@@ -172,40 +172,6 @@ HWY_NOINLINE uint64_t prepare_block(Loop& loop, const Addresses& block, Addresse
   return apart;
 }
 
-HWY_INLINE void show_router(Loop& loop, size_t place, TickTime before, TickTime after) {
-  const Terms& terms = loop.terms;
-  loop.lumps->at_router(loop.due[place],
-                        {TickTime{Ticks{terms.reached[place]}}, before, after, loop.satellite.queue,
-                         Ticks{terms.in_router[place]}, Ticks{terms.others_in_router[place]}});
-}
-
-HWY_INLINE void show_link(Loop& loop, size_t place, const LinkState& link, TickTime enters, TickTime before,
-                          TickTime after) {
-  const Terms& terms = loop.terms;
-  loop.lumps->at_link(loop.due[place], static_cast<uint32_t>(&link - loop.links),
-                      {enters, before, after, link.longest_wait, Ticks{terms.on_link[place]},
-                       Ticks{terms.others_on_link[place]}});
-}
-
-// For a group that has made its hops: a bit for each lump that waited at its router, and at its link.
-HWY_NOINLINE void show_group(Loop& loop, const Addresses& block, size_t first, uint64_t at_routers,
-                             uint64_t at_links) {
-  const auto time = [](int64_t ticks) { return TickTime{Ticks{ticks}}; };
-  const auto router_busy = [&](size_t lane) {
-    return at_address<RouterState>(block.router[first + lane])->busy_until;
-  };
-  for (; at_routers != 0; at_routers &= at_routers - 1) {
-    const size_t lane = hwy::Num0BitsBelowLS1Bit_Nonzero64(at_routers);
-    show_router(loop, first + lane, time(loop.routers_before[lane]), router_busy(lane));
-  }
-  for (; at_links != 0; at_links &= at_links - 1) {
-    const size_t lane = hwy::Num0BitsBelowLS1Bit_Nonzero64(at_links);
-    const LinkState& link = *at_address<LinkState>(block.link[first + lane]);
-    show_link(loop, first + lane, link, std::max(time(loop.terms.reached[first + lane]), router_busy(lane)),
-              time(loop.links_before[lane]), link.queue.busy_until);
-  }
-}
-
 // The last stage: Limiter::is_full() and charge() for a group's routers and links. Few of its steps wait for
 // each other, so several groups are under way at once. False, with nothing changed, if any needs care.
 template <Extras kExtras>
@@ -232,10 +198,13 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   const V reached = term(terms.reached);
   const V router_room = hn::Sub(hn::Add(reached, router_wait), router_busy);
   if constexpr (kExtras == Extras::kLumps) router_burst = hn::Add(router_burst, term(terms.others_in_router));
-  const V router_before = router_busy, link_before = link_busy;
+  const V router_idle = hn::Sub(reached, router_busy);
   router_busy = hn::Add(hn::Max(router_busy, hn::Sub(reached, router_burst)), term(terms.in_router));
   const V enters = hn::Max(reached, router_busy);
   const V link_room = hn::Sub(hn::Add(enters, term(terms.longest_wait)), link_busy);
+  // The LumpMeter must see those that wait.
+  if (kExtras == Extras::kLumps && is_any_negative(d, hn::Or(router_idle, hn::Sub(enters, link_busy))))
+    return false;
   link_busy =
       hn::Add(hn::Max(link_busy, kExtras != Extras::kNone ? hn::Sub(enters, term(terms.burst)) : enters),
               term(terms.on_link));
@@ -251,14 +220,6 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
                                                  hn::Add(counts, term(terms.counts)));
   store_pairs<offsetof(LinkState, queue)>(d, links.data(), link_busy, arrival);
   hn::Store(arrival, d, &loop.times[place]);
-  if constexpr (kExtras == Extras::kLumps) {
-    const uint64_t at_routers = bits_of(d, hn::Gt(router_before, reached)),
-                   at_links = bits_of(d, hn::Gt(link_before, enters));
-    if ((at_routers | at_links) == 0) return true;
-    hn::Store(router_before, d, loop.routers_before.data());
-    hn::Store(link_before, d, loop.links_before.data());
-    show_group(loop, block, place, at_routers, at_links);
-  }
   return true;
 }
 
@@ -281,6 +242,13 @@ HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
         .drop(lump_at(loop, place));
   }
   end_in(loop.leavers.refused, loop, place);
+}
+
+HWY_INLINE void show_router(Loop& loop, size_t place, TickTime before, TickTime after) {
+  const Terms& terms = loop.terms;
+  loop.lumps->at_router(loop.due[place],
+                        {TickTime{Ticks{terms.reached[place]}}, before, after, loop.satellite.queue,
+                         Ticks{terms.in_router[place]}, Ticks{terms.others_in_router[place]}});
 }
 
 // As hop_together(), for one packet, which it may also drop. A vector with one lane would take twice as long.
@@ -318,7 +286,11 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
 
   if constexpr (kExtras == Extras::kLumps) {
     show_router(loop, place, router.busy_until, router_busy);
-    if (stays != 0) show_link(loop, place, link, enters, link_busy, is_link_full ? link_busy : now_busy);
+    if (stays != 0) {
+      loop.lumps->at_link(loop.due[place], static_cast<uint32_t>(&link - loop.links),
+                          {enters, link_busy, is_link_full ? link_busy : now_busy, link.longest_wait,
+                           Ticks{terms.on_link[place]}, Ticks{terms.others_on_link[place]}});
+    }
   }
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);

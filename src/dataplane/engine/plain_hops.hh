@@ -120,8 +120,6 @@ class PlainHops {
     Terms terms;
     // What became of each packet of the block: when it reaches its FarEnd.
     alignas(64) std::array<int64_t, kBlock> times{}, far_ends{};
-    // Under a sample: until when a group's buckets were busy before it came.
-    alignas(64) std::array<int64_t, kMostLanes> routers_before{}, links_before{};
     // Its course there, and its list in the wheel if it stays.
     alignas(64) std::array<int64_t, kBlock> courses{}, lists{};
 
