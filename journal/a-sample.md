@@ -53,7 +53,7 @@ The target, for three seeds named beforehand, was every pair within 0.5 ms and 1
 | Mainsail, 340 pairs, 6 s | 0.014, 0.012, 0.018; 0.75, 0.49, 0.98 | 0.07, 0.06, 0.06; 5.6, 4.2, 4.5 |
 | Its whole load, with each packet sent 0.1 ms later, seed 7101 | 0.010; 0.38 | 0.07; 6.1 |
 
-The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. I have not found why. On Mainsail 2, 0 and 5 pairs miss the wait's limit, and 6, 8 and 4 the loss's. Against itself the whole load has none and 7.
+The mean pair meets it several times over, and the worst pair does not. Which packets a full queue drops is chance, and a call of Mainsail has only 540 packets each way, so part of the worst loss is the measure's own noise: the rows with later packets show how much. Halyard's loss is a little too high in all three seeds, by 0.02 to 0.05 points for the mean pair. [The cause](the-error-of-lumps.md#behind-a-link) was found later. On Mainsail 2, 0 and 5 pairs miss the wait's limit, and 6, 8 and 4 the loss's. Against itself the whole load has none and 7.
 
 ## Halyard on four cores
 

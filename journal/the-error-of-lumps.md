@@ -32,7 +32,7 @@ The engine estimates the error, and the verdict fails if that is too large (`mod
 
 **Waits.** From when a queue was last empty or last full, its backlog is a random walk. Lumps have added a variance V, the sum of each one's time by the time of its other packets. If the walk is D from that edge, V / 2D is an unbiased estimate of what the variance has added, both at a steady load and on the ramp of an overload. It cannot be more than D, and that limit makes it too small. The lesser of V / D and D was mostly about three quarters of the true error at loads of 80 to 99.5%, so the engine takes 4/3 of it.
 
-**Loss.** If lumps brought a queue to its top that much too soon, as much of the work that it then drops is undue. And a full queue drops a packet by the load just before it, where "just" is some dozens of packets, or of lumps. The difference between the whole packets' load over those two times is the error in the chance of a drop. It is positive in a burst, negative for a paced flow, and nothing on average for Poisson arrivals.
+**Loss.** If lumps brought a queue to its top that much too soon, as much of the work that it then drops is undue. And a full queue drops a packet by the load just before it, where "just" is some dozens of packets, or of lumps. The difference between the whole packets' load over those two times is the error in the chance of a drop. It is positive in a burst, negative for a paced flow, and nothing on average for Poisson arrivals at their first queue.
 
 One queue, with packets of 2 µs, a sample of 0.025 and a queue of 20 ms. Each cell is the true error, and then the estimate. Loss is how many points more the whole load loses.
 
@@ -46,12 +46,49 @@ One queue, with packets of 2 µs, a sample of 0.025 and a queue of 20 ms. Each c
 The wait's estimate is good. The loss's is mostly too large, by up to 15 times, which fails some runs that were right.
 For paced flows that failed Halyard's download, with 2.0 points where the error was 0.7. Pacing can spare no more drops than there were, so a negative sum S now counts as 1 / (1/S + 1/drops). The row of 10% is then 1.4 and 2.9.
 
-It misses one thing. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
+It misses two things. One is [below](#behind-a-link), and here is the other. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
 
 Halyard at 0.05 and 0.083, with a table of packets, stays `valid`: its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.25 ms and 0.56 points.
 My first version counted a pair's packets at their first router, by their hops, and found none from servers. So it judged no download, and I took Halyard's silence for a pass. Mainsail's table showed it. A pair's packets are now those of `packets.csv`.
 
 An estimate starts afresh when a satellite changes host. No fate depends on it.
+
+## Behind a link
+
+Runs of 12 s had left Halyard's worst loss within the measure's noise. Runs of 60 s show a bias.
+
+| at 0.05, 60 s, seeds 7101 to 7103 | the whole load's loss | the sample's error | the estimate |
+|---|---|---|---|
+| Jakarta to Seoul | 0.69, 0.82, 0.71% | +1.88, +1.70, +1.91 | 0.16, 0.12, 0.14 |
+| Tokyo to Sydney | 1.18, 1.22, 1.25% | +1.32, +1.39, +1.16 | 0.09, 0.11, 0.08 |
+
+At 0.083 the first was still +1.58, so a larger sample is little help. [The cause](bugs/sample-drops-too-many-behind-a-link.md) is the gap that a packet makes on its way to a queue. My model of one queue could not show it.
+It is probably also why `replay --exact` differs for Halyard's download. One gateway's link dropped 1,321 of its packets, and 64 in the exact model. Those that the sample dropped then lengthen the dish's queue in the replay, by 1.3 ms, for both pairs that end there.
+
+The right rule is to count that gap 1/K times, up to a lump, when the queue decides. From a satellite's bucket to its own link the gap is known. I wrote that case, but did not get it built or measured, and Halyard's calls lose their packets elsewhere: at satellites and at gateways' uplinks.
+There the gap is the packet's time on the link before, times the share of the queue's load that came by that link. A packet's handle does not say where it came from. The share would have to come from a forecast of the flows, as hot buckets do. Measuring it from the gaps between lumps looks too noisy: about 1.5 µs over 1,000 packets, where 2.3 µs decides.
+
+## Where the time goes
+
+Halyard ran for 15 s with its applications on four cores, at 0.083. The machine's other cores were overloaded, so the shares mean more than the totals.
+
+| | cores |
+|---|---|
+| The applications, and the kernel's work for them | 1.6 |
+| Link state | 0.2 |
+| The two workers: polling | 0.6 |
+| Their time in the kernel, half of it waking applications | 0.35 |
+| Their own work | 1.1 |
+| Of that: plain hops, at 23 ns each | 0.39 |
+| Births | 0.14 |
+| Terminals' links | 0.13 |
+| Careful hops, most of them real packets' | 0.12 |
+| The estimate | 0.07 |
+
+The workers were 55, 68, 79, 87 and 100% busy at samples of 0.024, 0.04, 0.06, 0.083 and 0.13, and every one of those runs was `late`. So about half of their time is not the sample's, and no sample removes it. The estimate also rules out the least sample: at 0.024 it was 0.63 ms.
+Without a timing of the machine `check` advises 0.13, which is too much.
+
+A lump that waits leaves the vector loop, with the three beside it. Keeping them in it, and showing the meter only those that waited, gained nothing that I could measure: 4.7, 4.2 and 5.0 s of processor time became 4.4, 4.9 and 4.7. It was taken out.
 
 ## Events
 

@@ -6,6 +6,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
+- [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 
 ## Limits of the design

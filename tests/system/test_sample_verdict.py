@@ -50,7 +50,7 @@ def test_a_run_is_late_if_lumps_share_out_a_full_queues_loss_wrongly(skein, sett
     assert "lumps" not in whole.summary
 
 
-def in_tandem(skein, mbps, **options):
+def in_tandem(skein, mbps, sample, **options):
     """Whole and sampled runs of a Poisson flow that shares a link with 500 Mbit/s, which `mbps` more then join."""
     draw = random.Random(1)
     packets = [Packet(draw.randrange(3000 * MS), "e0", "e5", 1500) for _ in range(7500)]
@@ -61,11 +61,11 @@ def in_tandem(skein, mbps, **options):
     ]
     settings = ring(0, terminals=groups, traffic=traffic, **FAST)
     whole = send(skein, settings, packets)
-    return whole, send(skein, settings | {"background": {"sample": 0.1}}, packets, **options)
+    return whole, send(skein, settings | {"background": {"sample": sample}}, packets, **options)
 
 
 def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein):
-    whole, sampled = in_tandem(skein, 700, expect=LATE)
+    whole, sampled = in_tandem(skein, 700, 0.1, expect=LATE)
     assert loss(sampled.summary["real"]) - loss(whole.summary["real"]) > 0.01
     assert estimate(sampled)["loss"] > 0.01
 

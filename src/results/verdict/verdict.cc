@@ -189,7 +189,7 @@ class Judge {
                                     node_name(header_, ends.second), share.percent(), among_pairs(count)));
   }
 
-  // Likewise. The errors are about in proportion to a lump's size.
+  // Likewise. An error in a wait is in proportion to a lump's size, but one in loss is not.
   void check_lumps() {
     const std::vector<LumpEffect>& all = summary_.lump_effects;
     const auto count = std::ranges::count_if(all, [](const LumpEffect& one) { return one.of_limit() > 1; });
@@ -200,8 +200,9 @@ class Judge {
       summary_.blame = {
           Blame::Cause::kLumps, "",
           fmt::format("Packets met queues that were full, or nearly, where a sample's lumps matter. {}",
-                      enough > 0.5 ? "Run the whole load."
-                                   : fmt::format("Try `--sample {:.2g}`, or the whole load.", enough))};
+                      enough > 0.5 || std::ranges::max(all, {}, &LumpEffect::loss).loss > kMostLossOff
+                          ? "Run the whole load."
+                          : fmt::format("Try `--sample {:.2g}`, or the whole load.", enough))};
     }
     add(Verdict::kLate,
         fmt::format(
