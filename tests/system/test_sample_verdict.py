@@ -51,7 +51,7 @@ def test_a_run_is_late_if_lumps_share_out_a_full_queues_loss_wrongly(skein, sett
 
 
 def in_tandem(skein, mbps, sample, **options):
-    """Whole and sampled runs of a Poisson flow that shares a link with 500 Mbit/s, which `mbps` more then join."""
+    """Whole and sampled: a Poisson flow shares a link with 500 Mbit/s, and then `mbps` more join."""
     draw = random.Random(1)
     packets = [Packet(draw.randrange(3000 * MS), "e0", "e5", 1500) for _ in range(7500)]
     groups = [{"name": f"g{k}", "count": 20, "lat": 0, "lon": 15 * k} for k in (0, 1, 4, 5)]

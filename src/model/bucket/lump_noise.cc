@@ -1,6 +1,7 @@
 #include "model/bucket/lump_noise.hh"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace skein {
@@ -42,7 +43,9 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
   }
 
   if (!packet.is_dropped()) {
-    error.wait_ticks = kOfEstimate * share_of_lumps * distance + others;  // Those go ahead of it.
+    // Noise shortens a full queue and lengthens any other. A lump's other packets go ahead of it in both.
+    error.wait_ticks =
+        std::abs((has_been_full_ ? -kOfEstimate : kOfEstimate) * share_of_lumps * distance + others);
     variance_ += work * others;
     return error;
   }
