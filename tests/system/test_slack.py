@@ -8,7 +8,6 @@ import pytest
 from support.program import BAD_INPUT, DEGRADED, VALID
 from support.scenario import SHELL, background_load, scenario
 from test_background_limits import ring
-from test_controller import controller
 
 OFFLINE = ("--offline", "--hosts", 3)
 
@@ -102,23 +101,6 @@ def test_a_handover_drops_no_more_packets_in_flight(skein):
     assert parked["no_link"] == pytest.approx(exact["no_link"], rel=0.15)
 
 
-@pytest.mark.parametrize("lag", ["100 ms", "300 ms"])
-def test_a_controllers_answers_are_repeated_under_the_longest_slack(skein, lag):
-    orders = 'answer = {"links": [{"a": "s/0/0", "b": "s/0/1", "up": number % 2 == 1}]}'
-    routing = controller(skein, orders, period="100 ms", lag=lag)
-    steered, plain = (
-        skein.run(world(routing=each, background={"slack": "50 ms"}), *OFFLINE) for each in (routing, {})
-    )
-    assert digest(steered) != digest(plain)
-    assert "synthetic digest: identical" in skein("replay", steered.folder).stdout
-
-
-def test_routes_that_follow_the_load_are_repeated(skein):
-    result = skein.run(world(routing={"balance": True, "period": "100 ms"}), *OFFLINE)
-    assert "synthetic digest: identical" in skein("replay", result.folder).stdout
-
-
-@pytest.mark.no_moves
 def test_the_arms_of_a_sweep_share_a_cut(skein):
     """Alone, traffic in the north would be cut otherwise."""
     groups = [{"name": "users", "count": 2000, "lat": 45, "lon": 0, "radius": "2000 km"}]
@@ -209,7 +191,8 @@ USERS = {"from": "users", "to": "users", "model": "bulk"}
     [
         (world(traffic=[USERS]), "users that back off"),
         (world(cells=[{"members": "london", "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"}]), "[[cells]]"),
-        (world(routing={"controller": "true"}, background={"slack": "51 ms"}), "controller"),
+        (world(routing={"controller": "true"}), "controller"),
+        (world(routing={"balance": True}), "controller"),
         (world(background={"slack": "20 us"}), "too short"),
         (with_cuts(("1 s", "0*288")), "the first cut is at 0 s"),
         *(

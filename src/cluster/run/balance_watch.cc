@@ -81,6 +81,8 @@ void BalanceWatch::search_for_next_cut(const std::vector<HostId>& placement, Run
   constexpr double kCost = 0.04, kMostlyIdle = 0.2;
   const Network& network = layout_.network;
   const RunTime from = next_cut_time(network, std::max(from_, placed_at_), soonest, advice_.rate);
+  // The hosts' speeds would be stale by then.
+  if (from - soonest > 3 * kBetweenCuts * std::max(advice_.rate, 1.0)) return;
   if (from + kBetweenCuts / 3 > layout_.end || advice_.occupied < kMostlyIdle ||
       std::ranges::max(advice_.speeds) <= 0)
     return;

@@ -179,7 +179,7 @@ void Dispatcher::park_leaving(const Slot& present) {
     one.time += slack_;
     buffers_[one.packet.buffer()].note_parking();
     if (one.time < present_until_) [[likely]] {
-      leaving_[kept++] = std::move(one);
+      if (Leaving& place = leaving_[kept++]; &place != &one) place = std::move(one);
     } else {
       add(std::move(one.packet), one.time, nullptr);
     }

@@ -10,8 +10,10 @@ RunTime next_cut_time(const Network& network, RunTime last, RunTime soonest, dou
   const RunTime least = std::max(last + usual * 2 / 3, soonest + usual / 5);
   const RunTime slot_start =
       network.epoch_start(network.calendar().stretch_end(network.epoch_at(least - Nanos{1})));
-  return slot_start < least + usual ? slot_start
-                                    : network.epoch_start(network.epoch_at(least + usual / 3 - Nanos{1}) + 1);
+  // With slack a move changes how long packets are parked on their way, so links get a burst or a gap. Only a
+  // slot's start has those anyway.
+  if (slot_start < least + usual || network.scenario().background.has_slack()) return slot_start;
+  return network.epoch_start(network.epoch_at(least + usual / 3 - Nanos{1}) + 1);
 }
 
 const PlaneCutter& Recutter::cutter_for(RunTime from, RunTime until) {

@@ -50,9 +50,7 @@ void check_slack(Reading& reading) {
   refuse_if(std::ranges::any_of(scenario.traffic, backs_off),
             "would lengthen the round trips of users that back off");
   refuse_if(!scenario.cells.empty(), "cannot park the packets of [[cells]]");
-  // Workers must see the slack further ahead, and would wait for an answer before its period had ended.
-  refuse_if(scenario.control.has_controller() && scenario.background.slack > std::chrono::milliseconds{50},
-            "of over 50 ms would park packets past a controller's new routes");
+  refuse_if(scenario.control.has_controller(), "would make a controller see its own changes late");
   // The cuts name every host to the end.
   if (!scenario.background.cuts.empty()) scenario.stop_on_host_loss = true;
 }

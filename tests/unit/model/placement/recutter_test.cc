@@ -113,5 +113,13 @@ TEST(NextCutTime, IsAtSlotsStartsAndWithinLongSlots) {
   EXPECT_THAT(cut_times("{dilation = 0}", 1, 2), ElementsAre(1.5, 3));
 }
 
+TEST(NextCutTime, IsOnlyAtSlotsStartsWithSlack) {
+  using testing::ElementsAre;
+  const std::string slack = "\nbackground = {slack = '20 ms'}";
+  EXPECT_THAT(cut_times("{dilation = 10}" + slack, 0.3, 3), ElementsAre(1.5, 3, 4.5));
+  EXPECT_THAT(cut_times("{dilation = 3}" + slack, 1, 2), ElementsAre(5, 10));
+  EXPECT_THAT(cut_times("{dilation = 0}" + slack, 1, 1), ElementsAre(testing::Gt(3600)));
+}
+
 }  // namespace
 }  // namespace skein
