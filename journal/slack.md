@@ -47,10 +47,6 @@ Parked time must be given back, so before a slot's end each crossing speeds traf
 
 The last is parking itself. The others are not fixed. Limiting slack to a 330th of a slot would bound them, and leave Halyard 4.5 ms. With no taper there should be no such squeeze.
 
-## Not done
-
-Longer steps between frames, a short form for parked crossings, a cut by traffic, and real packets.
-
 ## Taking the taper out
 
 The sections above describe the first design. Parking is now the whole slack, always, so no rate changes.
@@ -63,6 +59,18 @@ The sections above describe the first design. Parking is now the whole slack, al
 | Terminals' queues that are handed on, and planes that move | As in exact order, so hosts meet once a slot. A move now starts its own slot, and a takeover logs its cut | |
 | What a packet carries | How often it was parked | Its parked time, which took 15 bits or more |
 
-Live changes, controllers and the loss of a host were refused only because a slot had to be foreseen, and now work. A controller's answer can hold 100 ms after its period, so with one the slack is at most 50 ms.
+Live changes and the loss of a host were refused only because a slot had to be foreseen, and now work.
 
 **Not done: judging events by the unparked time.** A loss at a link would be easy to judge so, but for steady traffic it already drops the right number, only of packets born a little earlier. The losses that parking adds come from routes: an outage takes its terminal's column out of the table, and drops all that is on the way, parked or not. Mending that means forwarding by two slots' routes at once. It costs at most the slack's worth of a flow for each crossing and outage.
+
+## Two wrong guesses
+
+An independent check by a model, on still rings, found both within the hour.
+
+| guess | what happened | now |
+|---|---|---|
+| A controller needs no more than a settled slot | It sees its own change a period late. With periods of 100 ms, 0.65% of loss became 1.01%, and with bursts and 50 ms of slack 10% became 21% | Refused again |
+| Constant parking keeps every rate | Only while a path keeps its number of crossings. A move that took two off a path sent 40 ms of its traffic twice over: a link at 85% dropped 88 packets, and real ones waited 20 ms for 2 | A move for balance waits for a slot's start, where paths change anyway. A still sky has none |
+
+The second is bounded and not cured, since parked packets must come out some time. New routes do the same, and that is the error just after a slot's start. The taper spread the same packets over most of a second.
+Letting them pass without using buckets would turn every burst into a gap, which is as wrong, and was not built. Mainsail now keeps one cut for a slot of 15 s, however its hosts' speeds change.
