@@ -28,14 +28,6 @@ class TimerTree {
 
   const Item& first() const { return items_[1]; }
 
-  // Gives `visit` each place whose time has come, until that returns false.
-  template <typename Visit>
-  bool visit_due(RunTime now, const Visit& visit, size_t from = 1) const {
-    if (items_[from].time > now) return true;
-    if (from >= leaves_) return visit(from - leaves_);
-    return visit_due(now, visit, 2 * from) && visit_due(now, visit, 2 * from + 1);
-  }
-
  private:
   static bool is_sooner(const Item& a, const Item& b) { return a.time < b.time; }
 

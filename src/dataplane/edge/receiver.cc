@@ -10,7 +10,7 @@ namespace {
 // A turn empties the ring unless that takes longer, so that one application's burst holds up no release for
 // long. A limit on frames would be one on the share's rate, since a busy thread gives it few turns.
 constexpr Nanos kLongestReading = std::chrono::microseconds{100};
-// Booking is a link's delay ahead of its time, and costs less in batches. A busy share takes half a tick.
+// Booking is a link's delay ahead of its time, and costs less in batches.
 constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
 // Packets hold buffers until a stalled host has caught up. So past both of these, frames may be left to wait.
@@ -48,7 +48,7 @@ bool Receiver::is_listening(RunTime now) const noexcept {
 
 bool Receiver::is_called(RunTime now) const noexcept {
   return is_behind_.load(std::memory_order_relaxed) ||
-         last_turn() <= now - std::max(kTurnEvery, tick_.length() / 2);
+         last_turn() <= now - kTurnEvery;
 }
 
 RunTime Receiver::turn(RunTime now) {

@@ -28,6 +28,7 @@ class ReleaseQueue {
     while (ready_.size() < most && !line_.empty() && next_held() <= now) {
       ready_.push_back(pop_held());
       ready_.back()->prefetch_fields();
+      __builtin_prefetch(ready_.back()->payload.data());
     }
     return ready_;
   }

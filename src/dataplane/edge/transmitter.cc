@@ -23,8 +23,6 @@ constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
 // station sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one
 // by one.
 constexpr size_t kBacklogToJoin = 16;
-// About what one turn can send.
-constexpr size_t kMostFetched = 96;
 // Only a flood of questions leaves so many answers waiting, and one that gets none asks again.
 constexpr size_t kMostAnswers = 1024;
 
@@ -36,6 +34,8 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
   const bool joins = is_on_tick || ready.size() >= kBacklogToJoin;
   while (joins && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
   }
+  // A packet has waited for tens of milliseconds, so its bytes have left the cache.
+  if (run.size() < ready.size()) prefetch_all(std::span{ready[run.size()]->bytes()});
   return run;
 }
 
@@ -91,7 +91,6 @@ RunTime Transmitter::turn(RunTime now) {
   if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + std::max(kLongestTurn, tick_.length());
   const bool is_time = tick_.first_from(timers_.first().time, phase_) <= now;
-  if (is_time) fetch_due(now);
   while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
@@ -100,19 +99,6 @@ RunTime Transmitter::turn(RunTime now) {
   return std::min({tick_.first_from(timers_.first().time, phase_),
                    with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
-}
-
-// A packet has waited for tens of milliseconds, so it has left the cache. Here a turn's misses overlap.
-void Transmitter::fetch_due(RunTime now) {
-  std::array<const RealPacket*, kMostFetched> due;
-  size_t count = 0;
-  timers_.visit_due(now, [&](size_t place) {
-    for (const RealHandle& packet : destinations_[place].queue.ready(now, SegmentRun::kMostSegments)) {
-      if (count < due.size()) due[count++] = packet.get();
-    }
-    return count < due.size();
-  });
-  for (const RealPacket* const packet : std::span{due}.first(count)) prefetch_all(std::span{packet->bytes()});
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -234,7 +220,6 @@ void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const S
 void Transmitter::await_taking(size_t place, Send send) {
   Destination& destination = destinations_[place];
   if (destination.untaken.empty()) with_untaken_.push_back(place);
-  last_sent_to_ = place;
   ++destination.uncounted;
   destination.untaken.push_back(std::move(send));
 }
@@ -250,15 +235,12 @@ void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>
   ready.pop_front();
 }
 
-// All go through one core's queue, so once that has taken the newest send it has taken them all.
 void Transmitter::record_taken() {
   if (with_untaken_.empty()) return;
-  const bool are_all_taken =
-      !setup_.sandbox.is_steered() || destinations_[last_sent_to_].sender.bytes_waiting() == 0;
   Accounts::Deliveries deliveries{setup_.accounts, setup_.pool};
   std::erase_if(with_untaken_, [&](size_t place) {
     Destination& destination = destinations_[place];
-    record_releases(destination, are_all_taken ? destination.untaken.size() : count_taken(place), deliveries);
+    record_releases(destination, count_taken(place), deliveries);
     return destination.untaken.empty();
   });
 }
@@ -267,6 +249,7 @@ void Transmitter::record_taken() {
 // one core's queue, and a send counts as waiting for as long as it may be among them.
 size_t Transmitter::count_taken(size_t place) {
   std::deque<Send>& untaken = destinations_[place].untaken;
+  if (!setup_.sandbox.is_steered()) return untaken.size();
   const RunTime now = setup_.clock.now();
   const size_t waiting = destinations_[place].sender.bytes_waiting();
   size_t still_waiting = 0, bytes = 0;

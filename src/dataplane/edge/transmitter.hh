@@ -91,7 +91,6 @@ class Transmitter final : public Task {
   size_t count_taken(size_t place);
   size_t count_in_backlog(size_t place, size_t most);
   void record_releases(Destination& destination, size_t sends, Accounts::Deliveries& deliveries);
-  void fetch_due(RunTime now);
   void follow_searches(RunTime now);
   void refresh(size_t place);
   void abandon();
@@ -111,7 +110,6 @@ class Transmitter final : public Task {
   RunTime stalled_until_ = RunTime::min();  // When it last ended a long pause with a packet due.
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
-  size_t last_sent_to_ = 0;
   std::vector<size_t> with_untaken_;                        // Places in `destinations_`.
   std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
   RunTime next_search_look_ = RunTime::min();
