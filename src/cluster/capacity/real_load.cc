@@ -8,7 +8,7 @@ namespace {
 
 // For each packet, on a Zen 5 guest: see journal/a-real-packets-way.md. The second is iperf3's time, with
 // both network stacks. The third is the sum of both where endpoints cannot be steered.
-constexpr double kForwardingS = 8e-6, kApplicationS = 10e-6, kUndividedS = 30e-6;
+constexpr double kForwardingS = 10e-6, kApplicationS = 10e-6, kUndividedS = 30e-6;
 constexpr double kAcknowledgementsPerSegment = 0.4;
 constexpr double kMostBusy = most_busy(1);
 
