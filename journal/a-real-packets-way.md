@@ -62,3 +62,82 @@ So the edge now counts what each late packet waited for, and that decides wherev
 
 Batching calls gains nothing. Every way makes one kernel buffer for each frame and queues it for another core, and that is the cost.
 A tap would save 0.6 µs, but its frames are read with no stamp of the kernel's, and skein would make the copy that the sender's core makes now. AF_XDP would save as much, pins memory for each endpoint, and can receive only with root. Neither was built.
+
+## What was built
+
+| change | why | by itself |
+|---|---|---|
+| **TCP segments that wait for one tick are joined**, as GRO would join them. Each keeps its row, and its wait is its error | The cost is in each kernel buffer | 0.6 sends a packet, against 1. With 64 downloads on 16 quiet cores, the edge took 18.1 and 18.9 s of thread time with it, and 19.9 and 21.2 without. In a third, noisy pair, 18.4 and 23.9 |
+| **Buffers are taken, numbered and freed in batches**, and a ring's frames are fetched 16 at a time, with no locked instruction between them | Each such instruction waits for the cold copy before it, and every thread writes those counters | On the busy guest, the edge took 7.4 and 7.8 µs, beside 9.2 and 9.9 for the old code. That includes the joining, which alone gave 8.9 to 9.6 beside 9.1 to 10.4 |
+| A share's two transmitters tick in turn | One thread serves both, so the second waited for the first | No difference on 16 cores, where each has a thread. On four the p99 error fell from 400 to 280 µs, but not with this change alone |
+| An endpoint's queue fetches its next packet ahead, and checksums are summed in vectors | They were 0.7 and 0.2 µs of the profile | 7.7 to 9.3 µs, against 7.9 to 9.4 without: within the noise |
+
+**Taken out again.** Each was switched off alone, in three runs of 64 downloads on 16 cores. The third round lost seconds to the hypervisor, so these are the first two. With all on, the edge took 9.3 and 10.3 µs.
+
+| without | µs a packet |
+|---|---|
+| Asking only of the newest send whether its core has taken it, and not once for each endpoint | 9.1, 9.4 |
+| Turns of the receiver every 125 µs under load, and not 50 | 9.3, 9.7 |
+| Fetching all of a turn's packets before its first send | 9.6, 8.7 |
+
+**A bug that joining brought out.** The kernel refuses [some runs of tiny segments](bugs/tiny-joined-segments-are-refused.md), which cost a packet and half a second.
+
+## After
+
+On a 32-core guest that ran nothing else, the old code and the new took turns. The new still had the three changes that were taken out. None was replayed.
+Runs on four cores lasted 8 s, three side by side and beside two demos. Those on 16 lasted 4 s. In the third round the hypervisor took up to 4.4 s from a run.
+
+| | before: thread µs; late, % | after |
+|---|---|---|
+| 8 downloads on four cores, first two rounds | 8.3 to 10; 0.002 to 0.44. **3 of 4** `valid` | 6.1 to 7.0; 0 to 0.022. **4 of 4** |
+| The third round | 8.7, 10; 0.56, 0.73 | 7.6, 8.3; 1.2, 1.7, with 0.7 s stolen where the old code had 0.1 |
+| The same with Reno, which fills a third of each link | 12 to 14. 3 of 3 | 11 to 14. 2 of 3 |
+| 48 with `--cores 0-15`: 710,000 to 750,000 packets/s | 13, 12, 14; 1.0, 0.03, 16 | 10, 11, 9.5; 0.04, 7.1, 0.01 |
+| 72: 1.05 million | 13, 13, 13; 47, 66, 38 | 11, 10, 9.3; 7.8, 2.0, **0.07** |
+| 108, with timers | | 1.30 to 1.39 million, nearly all late |
+| The demo on two cores | 1 of 6 `valid` | 1 of 6 |
+
+**TCP's throughput and round trips.** Each seed was run with both. The round trip is the sum of the two ways' mean delays, from `packets.csv`.
+
+| | Mbit/s: before, after | ms: before, after |
+|---|---|---|
+| BBR, six seeds | 1,120, 1,120; 1,189, 1,189; 1,137, 1,138; 1,187, 1,188; 1,119, 1,122; 1,244, 1,245 | 58.1, 58.3; 58.6, 58.5; 56.6, 56.4; 58.1, 58.4; 56.2, 55.7; 60.1, 58.0 |
+| Reno, three seeds | 375, 396; 409, 396; 338, 346 | 41.1, 40.5; 43.5, 43.2; 40.6, 41.5 |
+| Reno, three seeds on the busy guest | 562, 526; 526, 547; 494, 471 | 51.0, 53.1; 46.7, 42.9; 40.8, 41.6 |
+
+BBR's rate is the same to 0.3%. Reno's goes by random loss, and differs by up to 6% either way. CUBIC was not tried.
+**A receiver does send fewer acknowledgements**, as it does behind GRO. The runs had 1 to 6% fewer packets in all with BBR, and 4 to 17% with Reno.
+
+**Other traffic**, on four cores of the busy guest, in one run of 4 s each. QUIC is ngtcp2's, and a small flow is 15,000 datagrams of 100 B a second. Neither is joined.
+
+| thread µs; late, % | one flow, as root | as an ordinary user | eight, as root | as an ordinary user |
+|---|---|---|---|---|
+| TCP | 30; 0.14 | 30; 0.03 | 6.1; 0.07 | 7.0; 0.11 |
+| QUIC | 30; 0.01 | 24; 0.02 | 10; 0.01 | 6.9; 0.08 |
+| Small datagrams | 18; 0.10 | 22; 0.21 | 6.4; 0.31 | 7.6; 0.85 |
+
+One flow is not steered, and bears the cost of all the empty windows and turns.
+
+The table of parts, for 24 downloads on 16 cores of the busy guest. It was less busy than for the first, by perhaps a fifth.
+
+| part | floor | before | after |
+|---|---|---|---|
+| The sender's call and TCP, and the copy into the ring | 0.9 | 3.5 | 2.4 |
+| skein's own code | 1.5 | 6.9 | 4.6 |
+| The send and the interrupt | 2.2, or 1.3 joined | 4.7 | 2.5 |
+| Backlogs and the receiver's TCP | 1 | 4.4 | 2.9 |
+| The reader, halts and timers | 1 | 5.8 | 5.4 |
+
+With 72 downloads on the quiet guest, in the best of three runs, a packet waited 17 µs to be read, 107 to be sent and 1 to be taken. The slowest 1% waited 117, 345 and 79.
+
+## What stands in the way
+
+- **On 16 cores the threads are full.** With 108 downloads, reading took 3.8 to 4.1 µs a packet and sending 4.8 to 5.1. That is all of the 12 threads that serve tasks, so the workers helped, and over 99.9% of the late packets came late from the engine. 1.5 million at 70% busy needs 5.6 µs.
+- **The same packet costs half as much again on 16 cores as on four.** It passes four threads, and this guest's cores probably span several dies, which it cannot see. No function has over 0.25 µs, and the largest all wait for a line.
+- **An interrupt costs its sender 7 to 18 µs** on these guests, and each application core gets one on every tick.
+- **An endpoint's core is held for up to 8 ms** while a TCP frees what one acknowledgement has covered, or as applications end. Every other endpoint on that core waits. Such waits, and cores that were not run, were most of the lateness wherever the threads had room.
+- **The demo** is not helped, since it has no tick. Its late runs blame its applications, which share both cores with three hosts.
+
+**Wrong guesses.** That joining would halve the cost of sending: a joined buffer costs more, so it saved a tenth. And that misses could be hidden by fetching earlier. Only the batches showed in whole runs.
+
+**Not tried.** Joining datagrams, which Linux takes from 6.2. Reading a sender's 64 kB sends uncut, which would save its core about 2 µs a packet, but needs a ring with slots of two sizes. One fan-out group in place of a filter for each ring. A count of stalls beside a program that only polls the clock.
