@@ -118,6 +118,17 @@ BBR's rate is the same to 0.3%. Reno's goes by random loss, and differs by up to
 
 One flow is not steered, and bears the cost of all the empty windows and turns.
 
+With 200 endpoints, 100 flows of 20 Mbit/s or 2,000 datagrams a second had `--cores 0-7`, for 3 s. A whole test suite ran beside them, at a load of 270, and an ordinary user cannot raise its threads' priority above that.
+
+| thousand packets/s; thread µs; late, % | as root | as an ordinary user |
+|---|---|---|
+| TCP | 319; 10; 0.19 | 181; 20; 40 |
+| QUIC | 242; 11; 0.75 | 233; 18; 26 |
+| Small datagrams | 199; 9.8; 0. An application failed, which was not looked into | 210; 15; 95 |
+
+**Stalls.** At that load, one of two threads that only polled the clock had been away for over 1 ms during 8.5% and 10% of the time. In turns with them, six downloads on four cores had 1.0% and 0.4% of their packets late.
+The pollers had the two cores that the applications got, so this is only a rough comparison. Nothing was changed for it.
+
 The table of parts, for 24 downloads on 16 cores of the busy guest. It was less busy than for the first, by perhaps a fifth.
 
 | part | floor | before | after |
@@ -140,4 +151,4 @@ With 72 downloads on the quiet guest, in the best of three runs, a packet waited
 
 **Wrong guesses.** That joining would halve the cost of sending: a joined buffer costs more, so it saved a tenth. And that misses could be hidden by fetching earlier. Only the batches showed in whole runs.
 
-**Not tried.** Joining datagrams, which Linux takes from 6.2. Reading a sender's 64 kB sends uncut, which would save its core about 2 µs a packet, but needs a ring with slots of two sizes. One fan-out group in place of a filter for each ring. A count of stalls beside a program that only polls the clock.
+**Not tried.** Joining datagrams, which Linux takes from 6.2. Reading a sender's 64 kB sends uncut, which would save its core about 2 µs a packet, but needs a ring with slots of two sizes. One fan-out group in place of a filter for each ring.
