@@ -85,6 +85,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A cheaper hop with small slabs, and a slot's first window](cheaper-hops.md) | Every option for a cheaper hop, with its numbers |
 | [Terminals' links in batches, and a packet's end](terminals-links.md) | Jitter, loss, geometry and delivery in vectors, and why held outages were late |
 | [No new hop engine](no-new-hop-engine.md) | Four designs that lost, and what is left in work that is done once a packet |
+| [A lead on several hosts](a-lead-on-hosts.md) | The feed in frames, lead with slack, holes after a loss, and noticing a killed process |
 | [A lead, and a front for the real packets](a-lead.md) | Ten kinds of front, what was built, its error and its cost |
 | [Choosing hot buckets](hot-buckets.md) | Seven rules, their errors and their cost, and three seeds against the exact model |
 | [A front that keeps time](a-light-front.md) | Where its time went, and what each change gained |

@@ -13,6 +13,14 @@ from test_lead_equals_exact import poisson, random_world, real_rows
 from test_lead_in_real_time import PINGS, answers
 
 
+def write_table(skein, packets):
+    table = skein.folder / "packets.csv"
+    table.write_text(
+        "sent_ns,from,to,bytes\n" + "".join("{},{},{},{}\n".format(*one) for one in sorted(packets))
+    )
+    return table
+
+
 def random_case(seed, **background):
     draw = random.Random(seed)
     settings = random_world(draw)
@@ -36,9 +44,7 @@ def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed, slack):
 @pytest.mark.parametrize("seed", range(200, 205))
 def test_with_cold_buckets_and_learnt_pairs_it_equals_one_host(skein, seed):
     _, ahead, packets, layout = random_case(seed)
-    table = skein.folder / "packets.csv"
-    rows = "".join("{},{},{},{}\n".format(*one) for one in sorted(packets))
-    table.write_text("sent_ns,from,to,bytes\n" + rows)
+    table = write_table(skein, packets)
     one, spread = (
         skein.run(ahead, "--offline", "--packets", table, *options)
         for options in ((), ("--hosts", layout["hosts"], "--workers", layout["workers"]))
@@ -143,9 +149,9 @@ def test_packets_that_met_a_hole_in_the_background_are_rough(machines):
     """A run with a table of packets takes no changes, so no host takes over and the hole stays."""
     hosts = machines(3)
     hosts.start()
-    table = hosts.skein.folder / "packets.csv"
-    rows = (f"{sent},london,new-york,100\n" for sent in range(0, 3600_000 * MS, 50 * MS))
-    table.write_text("sent_ns,from,to,bytes\n" + "".join(rows))
+    table = write_table(
+        hosts.skein, ((at, "london", "new-york", 100) for at in range(0, 3600_000 * MS, 50 * MS))
+    )
     settings = scenario(duration="1 h", background={"lead": "100 ms"}, **background_load())
     run = hosts.skein.start_run(settings, "--offline", "--packets", table, *hosts.options)
     hosts.skein.wait_for_run_time(run, 1, *hosts.options)

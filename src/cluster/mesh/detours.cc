@@ -33,6 +33,11 @@ Detours::Detours(HostId self, size_t hosts, Send send, Take take)
 
 void Detours::enable(Nanos interval) { interval_ = interval; }
 
+void Detours::disable() {
+  const std::lock_guard lock{mutex_};
+  interval_.reset();
+}
+
 void Detours::start_frame(Kind kind, HostId to, uint64_t number, std::string& frame) const {
   frame.clear();
   frame.append(bytes_of(kind)).append(bytes_of(self_)).append(bytes_of(to)).append(bytes_of(number));

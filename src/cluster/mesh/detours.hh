@@ -36,6 +36,8 @@ class Detours {
   // Until this is called, this host's own messages go only the direct way. A receipt waits up to
   // `interval` for a message to go with, and tick() is called at least as often.
   void enable(Nanos interval);
+  // Before the first post().
+  void disable();
 
   // Calls for one peer do not overlap. Its bytes are copied with no lock held that other peers need.
   void post(HostId to, std::string_view message, Nanos now);

@@ -19,7 +19,10 @@ class FrameHandler final : public MessageHandler {
   // Before the stream threads start.
   void enable_detours() { detours_.enable(Detours::kReceiptWait); }
   // Until then, frames wait in the kernel.
-  void set_port(PeerPort& port) { port_ = &port; }
+  void set_port(PeerPort& port) {
+    if (port_ == nullptr && !port.is_urgent()) detours_.disable();
+    port_ = &port;
+  }
   const PeerPort* port() const { return port_; }
 
   Nanos interval() const override;

@@ -28,7 +28,7 @@ void FrontDesk::adopt(const Epoch& epoch) {
   const HotSet& hot = my_.lead.plan.of(epoch);
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
-  if (epoch.start == epoch.slot->start) renumber_links(*epoch.slot);
+  if (epoch.start == epoch.slot->start_without_moves) renumber_links(*epoch.slot);
 }
 
 // One that has no backlog has nothing to remember.
@@ -67,7 +67,7 @@ void FrontDesk::open_window() {
 }
 
 void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
-  if (window_start >= epoch_->slot->start + kLongestFlight) return;
+  if (window_start >= epoch_->slot->start_without_moves + kLongestFlight) return;
   for (Packet& packet : due) {
     if (HopBudget::is_lifted(packet.course))
       packet.course = HopBudget::limit(packet.course, budget_.hops_for(packet.course));

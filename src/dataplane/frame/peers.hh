@@ -39,6 +39,8 @@ class PeerPort {
   virtual bool may_need(HostSet /*peers*/) const noexcept { return true; }
   // For how much run time a frame can wait, if every thread has windows to run.
   virtual Nanos patience() const noexcept { return Nanos{0}; }
+  // Whether a frame that is a few milliseconds late can make a real packet late.
+  virtual bool is_urgent() const noexcept { return true; }
 
   // Any thread. The least progress that the frames of a peer which may still send packets have told of.
   virtual RunTime peers_progress() const noexcept = 0;

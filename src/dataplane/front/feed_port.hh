@@ -23,6 +23,7 @@ class FeedPort final : public PeerPort {
   RunTime progress() const noexcept override { return background_.progress(); }
   bool is_held_up() const noexcept override { return background_.is_held_up(); }
   bool may_need(HostSet peers) const noexcept override;
+  bool is_urgent() const noexcept override { return false; }
   Nanos patience() const noexcept override { return background_.patience(); }
   RunTime peers_progress() const noexcept override { return background_.peers_progress(); }
 

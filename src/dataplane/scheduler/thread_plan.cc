@@ -201,7 +201,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
-    plan.nap = has_room && (!request.has_network || front_threads > 0) ? Nanos{0} : kWindow;
+    plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
 
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;

@@ -44,13 +44,13 @@ void PairPaths::see(PairRate seen) {
 
 void PairPaths::update(const Epoch& epoch) {
   const Slot& slot = *epoch.slot;
-  if (std::exchange(slot_number_, slot.number) != slot.number) {
+  if (std::exchange(slot_number_, slot.number_without_moves) != slot.number_without_moves) {
     for (auto& [pair, way] : ways_) find_way(slot, pair, way);
   } else {
     for (const TalkingPair pair : added_) find_way(slot, pair, ways_[pair]);
   }
   added_.clear();
-  if (epoch.start < slot.start + kLongestFlight) return;
+  if (epoch.start < slot.start_without_moves + kLongestFlight) return;
   for (auto& [pair, way] : ways_) way.buckets.resize(way.without_detours);
 }
 

@@ -90,6 +90,7 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   const bool is_for_move = last_ && slot->start < last_->end && !version_.has_events &&
                            slot->rules.digest() == last_->rules.digest();
   slot->number_without_moves = last_ ? last_->number_without_moves + (is_for_move ? 0 : 1) : 0;
+  slot->start_without_moves = is_for_move ? last_->start_without_moves : slot->start;
   slot->first_link.clear();
   slot->host_of.clear();
   HandoverPolicy::survey(network_, epoch, sky_);

@@ -70,6 +70,7 @@ struct Slot {
   // `end` is as it was planned, and packets are timed by that. A change may cut the slot short: see
   // EpochCursor::sure_until().
   RunTime start{}, end{};
+  RunTime start_without_moves{};  // As number_without_moves.
   mutable std::atomic<RunTime> cut_at{kNever};
   SkyVersion version;
   // The latest `end` of any earlier slot. It is after `start` only in the wake of a change.
