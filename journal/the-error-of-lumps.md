@@ -63,9 +63,12 @@ Runs of 12 s had left Halyard's worst loss within the measure's noise. Runs of 6
 | Tokyo to Sydney | 1.18, 1.22, 1.25% | +1.32, +1.39, +1.16 | 0.09, 0.11, 0.08 |
 
 At 0.083 the first was still +1.58, so a larger sample is little help. [The cause](bugs/sample-drops-too-many-behind-a-link.md) is the gap that a packet makes on its way to a queue. My model of one queue could not show it.
-It is probably also why `replay --exact` differs for Halyard's download. One gateway's link dropped 1,321 of its packets, and 64 in the exact model. Those that the sample dropped then lengthen the dish's queue in the replay, by 1.3 ms, for both pairs that end there.
+It may also be why `replay --exact` differs for Halyard's download. One gateway's link dropped 1,321 of its packets, and 64 in the exact model. Those that the sample dropped then lengthen the dish's queue in the replay, by 1.3 ms, for both pairs that end there.
 
-The right rule is to count that gap 1/K times, up to a lump, when the queue decides. From a satellite's bucket to its own link the gap is known. I wrote that case, but did not get it built or measured, and Halyard's calls lose their packets elsewhere: at satellites and at gateways' uplinks.
+I tried counting that gap 1/K times, up to a lump, when the queue decides. From a satellite's bucket to its own link the gap is known, so I built that case. On a ring, with a link at 113%, a Poisson flow's loss fell from 12.0% to 5.2%, where the whole load gives 1.9%. I have not explained the rest.
+Halyard's download was no better: 1.6% for 0.9%, in one run of 12 s. So its pacing may be the cause after all. The rule is in the history, and was taken out.
+
+Halyard's calls lose their packets elsewhere, at satellites and at gateways' uplinks.
 There the gap is the packet's time on the link before, times the share of the queue's load that came by that link. A packet's handle does not say where it came from. The share would have to come from a forecast of the flows, as hot buckets do. Measuring it from the gaps between lumps looks too noisy: about 1.5 µs over 1,000 packets, where 2.3 µs decides.
 
 ## Where the time goes

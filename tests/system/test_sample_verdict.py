@@ -6,7 +6,7 @@ import statistics
 
 import pytest
 from support.offline import MS, Packet, send, stream
-from support.program import FINISHED, LATE
+from support.program import LATE
 from test_background_limits import LINK, ring
 from test_sample import busy_satellite
 
@@ -68,20 +68,6 @@ def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein):
     whole, sampled = in_tandem(skein, 700, 0.1, expect=LATE)
     assert loss(sampled.summary["real"]) - loss(whole.summary["real"]) > 0.01
     assert estimate(sampled)["loss"] > 0.01
-
-
-@pytest.mark.parametrize("satellite", ["2 Gbit/s", "30 Gbit/s"])
-def test_a_packet_makes_itself_room_at_a_link_while_it_passes_the_satellite(skein, satellite):
-    draw = random.Random(1)
-    packets = [Packet(draw.randrange(3000 * MS), "e0", "e5", 1500) for _ in range(7500)]
-    groups = [{"name": f"g{k}", "count": 20, "lat": 0, "lon": 15 * k} for k in (1, 2)]
-    traffic = [{"from": "g1", "to": "g2", "rate": "1100 Mbit/s", "size": "100 B"}]
-    settings = ring(0, terminals=groups, traffic=traffic, satellite={"rate": satellite}, **FAST)
-    whole, sampled = (
-        loss(send(skein, settings | {"background": {"sample": k}}, packets, expect=FINISHED).summary["real"])
-        for k in (1, 0.05)
-    )
-    assert sampled == pytest.approx(whole, abs=0.015)
 
 
 @pytest.mark.parametrize("mbps, status", [(50, 0), (95, LATE)])

@@ -58,12 +58,11 @@ void BucketWatch::begin_slot(const Slot& slot) {
 }
 
 [[gnu::noinline]] Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters,
-                                                          Lump lump, uint32_t spare_bytes, const Entry* real,
-                                                          Nanos waited) {
+                                                          Lump lump, const Entry* real, Nanos waited) {
   const Slot& slot = *epoch_->slot;
   const NodeId from = slot.links[link].from;
   const Nanos backlog = waited + backlog_at(buckets_.link_busy_until(link), enters);
-  const Buckets::Outcome outcome = buckets_.pass_link(link, enters, lump, spare_bytes);
+  const Buckets::Outcome outcome = buckets_.pass_link(link, enters, lump);
   note({from, slot.links[link].to, real, reached, lump, backlog, epoch_->link_limiter(link),
         outcome.fate == Fate::kQueueFull});
   return outcome;

@@ -28,8 +28,8 @@ class BucketWatch {
   // As those of Buckets. A packet that has `waited` in a managed queue counts as it leaves that.
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, Lump lump, const Entry* real,
                                       Nanos waited);
-  Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, Lump lump, uint32_t spare_bytes,
-                             const Entry* real, Nanos waited);
+  Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, Lump lump, const Entry* real,
+                             Nanos waited);
   Buckets::Outcome pass_ended_link(const Link& link, LinkQueue& queue, RunTime reached, TickTime enters,
                                    Lump lump, const Entry* real, Nanos waited);
   // For one that such a queue drops.

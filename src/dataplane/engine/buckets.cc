@@ -309,7 +309,7 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, Lum
   return leaves;
 }
 
-Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump, uint32_t spare_bytes) {
+Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump) {
   LinkState& state = links_[link];
   const Way way{epoch_->slot->links[link], state.queue, Nanos{state.far_end.delay_ns},
                 epoch_->added_delay(link), epoch_->link_loss(link)};
@@ -323,7 +323,7 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump, u
       return send_over(way, from_ticks(leaves));
     }
   }
-  return pass_with_care(way, epoch_->link_limiter(link), enters, lump, spare_bytes);
+  return pass_with_care(way, epoch_->link_limiter(link), enters, lump);
 }
 
 Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, Lump lump) {
@@ -337,11 +337,11 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
 }
 
 [[gnu::noinline]] Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter,
-                                                           TickTime enters, Lump lump, double spare_bytes) {
+                                                           TickTime enters, Lump lump) {
   const Slot& slot = *epoch_->slot;
   LinkOutlook outlook{cursor_, way.link.from, way.link.to, from_ticks(enters), limiter};
   const RunTime turn = from_ticks(std::max(enters, way.queue.busy_until));
-  const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, lump, -spare_bytes);
+  const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, lump);
   if (!sent) return {{Fate::kQueueFull}};
   const RunTime leaves = from_ticks(*sent);
   const std::optional<RunTime> lost =

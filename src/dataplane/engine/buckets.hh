@@ -158,8 +158,8 @@ class Buckets {
     // change may yet alter how fast it is passed on.
     RunTime missed_turn = kNever;
   };
-  // Takes it on through one of that router's links, whose queue may be `spare_bytes` over its limit.
-  Outcome pass_link(uint32_t link, TickTime enters, Lump lump, uint32_t spare_bytes);
+  // Takes it on through one of that router's links.
+  Outcome pass_link(uint32_t link, TickTime enters, Lump lump);
 
   // The same for a link between satellites that has ended, and is sending the rest of its `queue`.
   Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, Lump lump);
@@ -212,8 +212,7 @@ class Buckets {
   void refresh_busy_routers();
   void refresh(NodeId router);
   bool may_outlive_far_host(const Link& link, const Limiter& limiter) const;
-  Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump,
-                         double spare_bytes = 0);
+  Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump);
   Outcome send_over(const Way& way, RunTime leaves) const;
   bool is_usual(NodeId satellite) const;
   void count(uint32_t router);

@@ -281,27 +281,14 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
   return down ? down : lost;
 }
 
-// While a packet passes its satellite's bucket nothing else comes to its link, which drains. Under the whole
-// load that makes room in a full queue, which is over its limit by one packet at most. A lump takes it 1/K
-// times as far over, so the room counts 1/K times, up to a lump. See journal/the-error-of-lumps.md.
-uint32_t Forwarder::room_made_by(uint32_t bytes, uint32_t link, Ticks in_router) const {
-  const Demand& demand = my_.setup.demand;
-  const NodeId router = slot_->links[link].from;
-  const Ticks gap = std::min(in_router, my_.buckets.limiter_between(router, router).time_for(bytes));
-  return static_cast<uint32_t>(std::min<double>(
-      epoch_->link_limiter(link).bytes_in(gap) * (demand.sample_weight() - 1), lumps_->most_others_bytes()));
-}
-
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
                           std::optional<Nanos> waited) {
   const Lump lump = my_.fates.lump_of(packet, reached);
-  const uint32_t spare =
-      lumps_ && lumps_->is_whole(packet) ? room_made_by(lump.bytes, link, enters - reached) : 0;
   if (in_front(packet) != nullptr) my_.desk->before_link(link, enters);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
-  const Buckets::Outcome booking = watch_ ? watch_->pass_link(link, reached, enters, lump, spare,
-                                                              entry_of(packet), waited.value_or(Nanos{0}))
-                                          : my_.buckets.pass_link(link, enters, lump, spare);
+  const Buckets::Outcome booking =
+      watch_ ? watch_->pass_link(link, reached, enters, lump, entry_of(packet), waited.value_or(Nanos{0}))
+             : my_.buckets.pass_link(link, enters, lump);
   if (lumps_) {
     lumps_->at_link(
         packet, link,

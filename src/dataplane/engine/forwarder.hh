@@ -88,7 +88,6 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
   void count_return(const Packet& packet, RunTime reached) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
-  uint32_t room_made_by(uint32_t bytes, uint32_t link, Ticks in_router) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
   void turn_away(TimedHop hop, DropRule rule);

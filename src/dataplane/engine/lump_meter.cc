@@ -1,19 +1,8 @@
 #include "dataplane/engine/lump_meter.hh"
 
-#include <algorithm>
 #include <utility>
 
 namespace skein {
-
-LumpMeter::LumpMeter(const EngineSetup& setup, Pools& pools, NoiseStore& store)
-    : setup_(setup), pools_(pools), store_(store) {
-  const Scenario& scenario = setup.network.scenario();
-  for (const Traffic& traffic : scenario.traffic) {
-    for (const SizeShare& size : traffic.sizes)
-      most_others_bytes_ =
-          std::max(most_others_bytes_, lump_bytes(size.bytes, weight_of(scenario, traffic)) - size.bytes);
-  }
-}
 
 void LumpMeter::adopt(const Epoch& epoch) {
   slot_ = epoch.slot.get();

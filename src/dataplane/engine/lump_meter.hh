@@ -16,7 +16,8 @@ namespace skein {
 // packets, and records that every second. The verdict goes by it.
 class LumpMeter {
  public:
-  LumpMeter(const EngineSetup& setup, Pools& pools, NoiseStore& store);
+  LumpMeter(const EngineSetup& setup, Pools& pools, NoiseStore& store)
+      : setup_(setup), pools_(pools), store_(store) {}
 
   void adopt(const Epoch& epoch);
   // For a packet that has just come to its router's own bucket, and to one of that router's links. A lump
@@ -24,16 +25,13 @@ class LumpMeter {
   void at_router(const Packet& packet, const LumpNoise::Arrival& arrival);
   void at_link(const Packet& packet, uint32_t link, const LumpNoise::Arrival& arrival);
   void record();
-  // The most that any lump has of other packets.
-  uint32_t most_others_bytes() const { return most_others_bytes_; }
 
+ private:
   bool is_whole(const Packet& packet) const {
     if (!packet.course.is_oversize()) return packet.is_real();
     return packet.is_real() || packet.plain_bytes() != 0 ||
            !setup_.demand.is_sampled(pools_.buffers[packet.buffer()].flow);
   }
-
- private:
   bool ignores(const Packet& packet, const LumpNoise::Arrival& arrival) const {
     return arrival.busy_before <= arrival.time && !is_whole(packet);
   }
@@ -45,7 +43,6 @@ class LumpMeter {
   Pools& pools_;
   NoiseStore& store_;
   const Slot* slot_ = nullptr;
-  uint32_t most_others_bytes_ = 0;
   RunTime next_record_{};
   LumpError of_lumps_;
   std::map<LumpError::Subject, LumpError> of_whole_;

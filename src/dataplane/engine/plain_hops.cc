@@ -281,7 +281,6 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
     return true;
   }
   const bool is_link_full = link_busy - enters > link.longest_wait;
-  if (is_link_full && loop.due[place].course.is_oversize()) return false;  // It may have made itself room.
   if (is_link_full ? !link.lets_pass(enters) || !is_sure(link.longest_wait, link_busy) : passed > until)
     return false;
 

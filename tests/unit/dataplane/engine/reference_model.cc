@@ -441,24 +441,6 @@ class Model {
             settings.loss.value_or(0)};
   }
 
-  // For a whole packet: what its link sent while it passed its satellite, as if in lumps.
-  double room_beside_lumps(const Event& event, const Epoch& epoch, NodeId next, TickTime time) const {
-    const uint32_t link = epoch.slot->find_link(event.node, next);
-    if (demand_.sample_weight() == 1 || weight_of(event) != 1 || !network_.is_satellite(event.node) ||
-        link == kNoSuchLink)
-      return 0;
-    double most = 0;
-    for (const Traffic& traffic : network_.scenario().traffic) {
-      for (const SizeShare& size : traffic.sizes) {
-        if (traffic.can_be_sampled)
-          most = std::max(most, std::floor(size.bytes * demand_.sample_weight()) - size.bytes);
-      }
-    }
-    const Ticks alone = epoch.satellite_limiter(event.node).time_for(bytes_of(event));
-    const double sent = epoch.link_limiter(link).bytes_in(std::min(alone, time - TickTime{event.time}));
-    return std::floor(std::min<double>(sent * (demand_.sample_weight() - 1), most));
-  }
-
   void take_link(Event event, const Epoch& epoch, NodeId next, TickTime time) {
     const Slot& slot = *epoch.slot;
     const uint32_t bytes = bytes_of(event);
@@ -467,8 +449,7 @@ class Model {
     const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
     const auto leaves =
-        bucket.pass(sky_->rates_of(event.node, next), time, bytes,
-                    -room_beside_lumps(event, epoch, next, time), bytes - own_bytes_of(event));
+        bucket.pass(sky_->rates_of(event.node, next), time, bytes, 0, bytes - own_bytes_of(event));
     if (!leaves) tally(event, next, false);
     if (!leaves && event.entry != nullptr) event.time = from_ticks(time);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
