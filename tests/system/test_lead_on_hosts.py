@@ -177,3 +177,14 @@ def test_the_others_finish_when_the_fronts_host_dies(machines, options):
     result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 2)
     assert result.lost_hosts == {front}
     assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
+
+
+@pytest.mark.parametrize("seed", range(300, 306))
+def test_a_slot_that_starts_only_for_a_move_changes_no_answer(skein, seed):
+    """Without slack, no result lists its moves. On one host nothing is parked, and each cut starts a slot."""
+    _, ahead, packets, _ = random_case(seed, slack="1 ms")
+    cuts = [{"at": f"{at} ms", "hosts": "0*576"} for at in range(0, 900, 70)]
+    moving = {**ahead, "background": {**ahead["background"], "cuts": cuts}}
+    table = write_table(skein, packets)
+    still, moved = (skein.run(each, "--offline", "--packets", table) for each in (ahead, moving))
+    assert moved.packets == still.packets

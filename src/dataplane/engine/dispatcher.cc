@@ -71,10 +71,10 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
   if (crossing != 0 && crossing != packets.size()) std::partition(packets.begin(), packets.end(), crosses);
   send_within(packets.subspan(crossing), present, from, owner);
   const NodeId first_gateway{setup_.network.satellites()};
-  const bool limits_copies = setup_.limits_copies();
+  const bool lifts_copies = setup_.limits_copies() && next.start == next.start_without_moves;
   for (TimedPacket& one : packets.first(crossing)) {
     Course& course = one.packet.course;
-    if (limits_copies) HopBudget::lift(course);
+    if (lifts_copies) HopBudget::lift(course);
     course.aim_at(column_of[index_of(one.packet.to())]);
     if (course.node() >= first_gateway) prefetch_port(next, course.node(), course.column());
   }
@@ -101,7 +101,9 @@ void Dispatcher::aim(Waiting& waiting) {
   Packet& packet = waiting.packet;
   const NodeId to = packet.to();
   packet.course.aim_at(waiting.slot->column_of[index_of(to)]);
-  if (setup_.limits_copies()) HopBudget::lift(packet.course);
+  if (setup_.limits_copies() &&
+      network.epoch_start(index_of(waiting.set_out_in)) < waiting.slot->start_without_moves)
+    HopBudget::lift(packet.course);
   if (!is_bound_to_satellite(network, to)) return;
 
   const uint32_t terminal = network.terminal_of(to);
@@ -114,7 +116,7 @@ void Dispatcher::aim(Waiting& waiting) {
 void Dispatcher::hold(Waiting& waiting, FarPackets<Far>& held) {
   if (waiting.aimed_in != nullptr)
     waiting.bound_for = bound_satellite(setup_.network, *waiting.aimed_in, waiting.packet.to());
-  held.add({std::move(waiting.packet), waiting.time, waiting.bound_for});
+  held.add({std::move(waiting.packet), waiting.time, waiting.bound_for, waiting.set_out_in});
 }
 
 // A packet that is held is covered by no watermark for other hosts, so the worker waits for any epoch that is
@@ -132,7 +134,10 @@ RunTime Dispatcher::urgent_until() const { return wheel_.now() + kLeastSight + s
 
 void Dispatcher::look_up_slots(const Slot& present, FarPackets<Far>& held) {
   held.let_go(in_sight_until_, urgent_until(), [&](Far& far) {
-    waiting_.append() = {.packet = std::move(far.packet), .time = far.time, .bound_for = far.bound_for};
+    waiting_.append() = {.packet = std::move(far.packet),
+                         .time = far.time,
+                         .bound_for = far.bound_for,
+                         .set_out_in = far.set_out_in};
   });
   const Slot* later = &present;
   for (Waiting& waiting : waiting_) {

@@ -64,11 +64,14 @@ class Dispatcher {
     waiting.time = time;
     waiting.aimed_in = aimed_in;
     waiting.bound_for = kNoNode;
+    waiting.set_out_in = epoch_;
   }
   // For one whose destination had that satellite when it was last looked up.
-  void add_bound_for(NodeId satellite, Packet packet, RunTime time) {
-    waiting_.append() = {.packet = std::move(packet), .time = time, .bound_for = satellite};
+  void add_bound_for(NodeId satellite, Packet packet, RunTime time, EpochId set_out_in = {}) {
+    waiting_.append() = {
+        .packet = std::move(packet), .time = time, .bound_for = satellite, .set_out_in = set_out_in};
   }
+  void adopt(const Epoch& epoch) { epoch_ = epoch.id; }
   // Sends on all that were added.
   void dispatch(const Slot& present);
 
@@ -93,12 +96,14 @@ class Dispatcher {
     const Slot* aimed_in = nullptr;
     const Slot* slot = nullptr;  // In which it reaches its router. Null if it is held.
     NodeId bound_for = kNoNode;  // Without `aimed_in`: the satellite that its terminal had then, if known.
+    EpochId set_out_in{};        // For a copy: the epoch of its last hop.
   };
 
   struct Far {
     Packet packet;
     RunTime time{};
     NodeId bound_for = kNoNode;
+    EpochId set_out_in{};
   };
 
   // A synthetic packet for another host. It waits until dispatch(), while its buffer is fetched.
@@ -170,6 +175,7 @@ class Dispatcher {
   Nanos slack_;
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
+  EpochId epoch_{};
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
   FarPackets<Far> held_, held_parked_;

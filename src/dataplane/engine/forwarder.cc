@@ -50,6 +50,7 @@ Forwarder::Forwarder(const Parts& parts)
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
+  my_.dispatcher.adopt(epoch);
   if (meter_) {
     meter_->adopt(epoch);
     plain_hops_.count_in({&my_.buckets.link(0), meter_->links(), meter_->satellites()});
@@ -363,7 +364,7 @@ void Forwarder::cross(TimedHop hop) {
     return drop(std::move(packet), lost_at, hop.booking.fate, hop.booking.detail);
   }
   const auto send_on = [&](RunTime time) {
-    hop.bound_for ? my_.dispatcher.add_bound_for(*hop.bound_for, std::move(packet), time)
+    hop.bound_for ? my_.dispatcher.add_bound_for(*hop.bound_for, std::move(packet), time, hop.epoch)
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
   if (hop.booking.stays) {
