@@ -69,7 +69,7 @@ A tap would save 0.6 µs, but its frames are read with no stamp of the kernel's,
 |---|---|---|
 | **TCP segments that wait for one tick are joined**, as GRO would join them. Each keeps its row, and its wait is its error | The cost is in each kernel buffer | 0.6 sends a packet, against 1. With 64 downloads on 16 quiet cores, the edge took 18.1 and 18.9 s of thread time with it, and 19.9 and 21.2 without. In a third, noisy pair, 18.4 and 23.9 |
 | **Buffers are taken, numbered and freed in batches**, and a ring's frames are fetched 16 at a time, with no locked instruction between them | Each such instruction waits for the cold copy before it, and every thread writes those counters | On the busy guest, the edge took 7.4 and 7.8 µs, beside 9.2 and 9.9 for the old code. That includes the joining, which alone gave 8.9 to 9.6 beside 9.1 to 10.4 |
-| A share's two transmitters tick in turn | One thread serves both, so the second waited for the first | No difference on 16 cores, where each has a thread. On four the p99 error fell from 400 to 280 µs, but not with this change alone |
+| A share's two transmitters tick in turn | One thread serves both, so the second waited for the first | No difference on 16 cores, where each has a thread. On four the p99 error fell from 400 to 280 µs, but not with this change alone. Alone, on the busy guest, it was 379, 386 and 590 against 465, 525 and 398 |
 | An endpoint's queue fetches its next packet ahead, and checksums are summed in vectors | They were 0.7 and 0.2 µs of the profile | 7.7 to 9.3 µs, against 7.9 to 9.4 without: within the noise |
 
 **Taken out again.** Each was switched off alone, in three runs of 64 downloads on 16 cores. The third round lost seconds to the hypervisor, so these are the first two. With all on, the edge took 9.3 and 10.3 µs.
@@ -79,6 +79,14 @@ A tap would save 0.6 µs, but its frames are read with no stamp of the kernel's,
 | Asking only of the newest send whether its core has taken it, and not once for each endpoint | 9.1, 9.4 |
 | Turns of the receiver every 125 µs under load, and not 50 | 9.3, 9.7 |
 | Fetching all of a turn's packets before its first send | 9.6, 8.7 |
+
+**Tried, and not taken.** 36 downloads with eight cores each for skein and the applications, on the busy guest, in three rounds of 3 s:
+
+| | sending, µs a packet | late, % |
+|---|---|---|
+| As built | 4.7, 5.2, 6.1 | 0.5, 1.2, 1.9 |
+| A tick of up to 500 µs | 4.2, 5.1, 5.0 | 0.4, 3.0, 2.3 |
+| Endpoints steered to half of their cores, for half as many interrupts | 4.3, 5.1, 5.9 | 8.4, 8.9, 7.5 |
 
 **A bug that joining brought out.** The kernel refuses [some runs of tiny segments](bugs/tiny-joined-segments-are-refused.md), which cost a packet and half a second.
 
@@ -126,7 +134,9 @@ With 200 endpoints, 100 flows of 20 Mbit/s or 2,000 datagrams a second had `--co
 | QUIC | 242; 11; 0.75 | 233; 18; 26 |
 | Small datagrams | 199; 9.8; 0. An application failed, which was not looked into | 210; 15; 95 |
 
-**Stalls.** At that load, one of two threads that only polled the clock had been away for over 1 ms during 8.5% and 10% of the time. In turns with them, six downloads on four cores had 1.0% and 0.4% of their packets late.
+At a load of 150, ten runs of eight downloads on four cores were all `late`, with 0.10 to 0.69%. Six of them blamed stalls.
+
+**Stalls.** At a load of 270, one of two threads that only polled the clock had been away for over 1 ms during 8.5% and 10% of the time. In turns with them, six downloads on four cores had 1.0% and 0.4% of their packets late.
 The pollers had the two cores that the applications got, so this is only a rough comparison. Nothing was changed for it.
 
 The table of parts, for 24 downloads on 16 cores of the busy guest. It was less busy than for the first, by perhaps a fifth.
