@@ -17,7 +17,25 @@ Only the chosen ones were built, so the others have no numbers.
 | What does the rehearsal run? | The scenario without its lead | With it, no stall shows, and stalls are what the front's host is chosen by |
 | Which packets are rough after a loss? | All that pass a router during the hole | Only those at the lost host's satellites: but the missing packets would have gone on to other hosts' queues |
 
-The limit is the front's host. It takes in 32 bytes for each copy, so the front's bound of 20 million hops a second means at most 640 MB/s. Copies are not packed yet, and no run between machines has shown whether that matters.
+## Between real machines
+
+The first trial, on eight 8-core guests with Halyard at scale 2 and a lead of 2 s, failed: half or more of the real packets were late, and the lead was used up within 3 s.
+
+| where the time went, in the run with no moves | |
+|---|---|
+| The other hosts ran the first 2 s of background in | 2.3 s |
+| Then they waited for the front's host to have it | About 15 s |
+| Meanwhile one host sent | About 10 MB/s, steadily. Another sent almost nothing |
+| The front's host had idle cores | 5.7 of 8 |
+| Offline with the same lead, a host sent up to | 70 MB/s, and the run kept a pace of about 1 |
+
+So one connection was throttled, and only in real time. Two things differed from offline, and both were removed at once, so neither has a figure of its own:
+
+- The front's host polled at a raised priority, as a lone host does. A guest's network is a program on its own cores, which that can starve.
+- Detours kept a copy of up to 32 MiB of each stream, and could send it again by relays. A lead needs none.
+
+Copies are also packed now, each number in the bits that its range on the page needs. By those ranges that is about 16 bytes for 32; it was not measured.
+**This is a diagnosis by elimination.** Local hosts have no such tunnel, and the one local trial ran on a machine too busy to tell. What stands in the way is that all of the feed enters one machine.
 
 ## Is it right?
 
@@ -64,4 +82,5 @@ Its close counts only beside a reset, since a dialler that gives up closes it to
 - **Trailing gateways.** The first runs on four hosts cut a host for a malformed page. Between hosts, gateways run up to 2 ms behind satellites, so their copies fell before their page. On one host they never trail. Now the background's never do, which shortens lookaheads through gateways by an uplink's delay. That cost was not measured.
 - **A hole that closed too soon.** The simulator's `feeds` world failed 14 of 300 seeds. If the link between the front's host and another broke, and the log took the front's host down, the hole ended though that peer's pages stayed blank.
 - **A lost host may have been the furthest ahead,** since nobody waits for a front's host with no satellites. Its pages would then have been read under a sky that the log had since changed. The log now changes nothing before the last page that has come. This was found by reading, and not seen.
+- **A move of planes changed real packets' rows,** in 30 of 40 worlds, so a replay would have differed. A move starts a slot, and the front renewed copies' budgets, pairs' detours and its cold buckets at every slot's start. Those rules now skip a slot that starts only for a move, and none of the 40 differs. No offline run with real packets moves planes, so the comparisons above could not see it. One real-time run on three hosts with a move then equalled its replay.
 - **Slack with load along a path** lost a host in 22 of 22 random worlds, with a lead or without. Such a packet went to its keeper's host without being parked. The first eight seeds that were tried had no such load with slack.

@@ -110,7 +110,6 @@ bbf7e6d4 with a lead of 1 s and no listed pairs, against 60c2cf0a with none, in 
 
 ## Not built
 
-- **Several hosts.** The feed's pages would go in frames, and the front's progress and pairs back. The front's host needs every row of the routes.
 - **Cells, users that back off, controllers, `record.loads` and a sample** are refused.
 
 ## What was allowed later
