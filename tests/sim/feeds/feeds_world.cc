@@ -179,7 +179,7 @@ class FeedsWorld {
     simulation_.require(!has_hole || has_fault_, "a sound run has a hole");
     if (has_hole) simulation_.count("pages in holes");
     const NodeId a = world_.network.terminal_node(0), b = world_.network.terminal_node(1);
-    if (simulation_.chance(0.05) && lead.plan.try_to_learn({{time, {a, b}}})) sightings_.push_back(time);
+    if (simulation_.chance(0.05) && lead.plan.try_to_learn({{time, {{a, b}}}})) sightings_.push_back(time);
     lead.feed.note_read(time + Feed::kPageSpan);
   }
 
