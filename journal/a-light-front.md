@@ -90,3 +90,36 @@ The first try had copies that went to their ends at a slot's start, and none of 
 | At 0.1 | 70% | Full | Used up | That, and eight workers were too few once five had lent their cores |
 
 Offline, 4 s of Halyard at 2.3 took 15 workers 3.39 s with no lead, and 3.75 s with one: feeding cost 11%.
+
+The second try had every change above, on another such guest. Each row is one run, and these are all of them.
+
+| second try | verdict | late real packets | worst, ms | the front's thread | least lead left | roughest pair |
+|---|---|---|---|---|---|---|
+| Halyard at 1.0, 10 s, seed 3. Its replay is identical | `late` | 0.099% | 5 | 43% | 990 ms | **4.1%** |
+| At 1.6, 30 s, with every worker stopped for 200 ms | `late` | 0.60% | 23 | 50% | 789 ms | **5.7%** |
+| At 1.6, 15 s, with no lead | `usable` | 0.052% | 7 | | | |
+| At 1.8, 10 s, under `perf` | `late` | 0.48% | 9 | 50% | 983 ms | 0.5% |
+| At 2.0, 30 s, seed 2 | `late` | 0.55% | 24 | 46% | 505 ms | **6.6%** |
+| At 2.2, 15 s, seed 3 | `late` | 18% | The rest of its output was cut off | | | |
+| Mainsail at 0.02, 15 s | `late` | 6.6% | 31 | 83% | 994 ms | **5.7%** |
+| At 0.05, 20 s | `late` | 4.0% | 24 | 86% | 982 ms | 0.8% |
+| At 0.05, 8 s, under `perf` | `late` | 29% | 49 | 94% | 962 ms | 2.4% |
+| At 0.05, 8 s, with no lead | `usable` | 0.011% | 4 | | | |
+| At 0.1, 10 s | `late` | 48% | 282 | Full | Used up | 0.3% |
+
+The stop of 200 ms came at about 3 s, and took that much off the lead. The four worst tenths of a second in that run were all at later slots' starts.
+
+Offline, 15 workers now took 3.04 s with no lead and 4.05 s with one, which is 33% more. But 16 took 3.33 s with none, so single runs of 4 s are too noisy to settle it. In the real-time profile, making copies is 3% of the workers' time.
+
+## What stands in the way
+
+The aims were `valid` runs of Halyard at 2.3 and of Mainsail at 0.1. **Both are missed, and where a run without a lead keeps time, it is still the better one.** The first guess, that the front had too many hops, was right but not enough.
+
+| obstacle | the measurement | what might cure it |
+|---|---|---|
+| A slot's start, on Halyard | The front is 40 to 50% busy, and 99% of packets are within 0.2 ms. The worst tenths of a second in each run are those around a slot's start. Its profile there is of ordinary hops, so it has more of them, on routes that no cache holds | Both slots' buckets are hot then, and over half of the copies are for buckets on no pair's path. Skip those until a real packet comes near. Or a second worker |
+| Real hops, on Mainsail | They are about three quarters of the front's thread, or 2 µs a packet, whatever the scale. Without a lead, 14 workers share them. The careful hop is 48%, fetching 9%, and the queues to and from the edge 12%. Making it inline showed no clear gain | A front of several workers, or plain hops for real packets |
+| Cores | The builder, the front and the edge leave 13 of 16, so the limit is about 0.75 of the offline rate: between 2.0 and 2.2 here. Mainsail's edge takes five more | Let the background share the builder's core, as it does offline |
+| Rough downloads | Up to 6.6% of one pair in 30 s, which is more than its first lead. The paced stand-in had 0.6%. The cause was not found | A pair's peak in 10 ms may miss BBR's bursts, or the bound may shed its buckets |
+
+So `check` advises a lead only with under 1.3 times the room that a run needs, and a verdict only under 100,000 real packets a second.

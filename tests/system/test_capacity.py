@@ -292,9 +292,9 @@ def test_check_advises_a_lead_to_applications_under_a_load_that_only_just_fits(s
         options = ("--cluster", cluster, "--scale", most * share)
         return check(skein, {**settings, **more}, *options)["fit"]["advises_lead"]
 
-    assert [advises(share) for share in (0.1, 0.8, 1.5)] == [False, True, False]
-    assert not advises(0.8, background={"lead": "1 s"})
-    assert not advises(0.8, record={"loads": True})
+    assert [advises(share) for share in (0.5, 0.9, 1.5)] == [False, True, False]
+    assert not advises(0.9, background={"lead": "1 s"})
+    assert not advises(0.9, record={"loads": True})
 
 
 def test_a_run_advises_one_host_and_can_take_one_of_a_cluster(skein, local_cluster):

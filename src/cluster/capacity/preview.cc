@@ -313,8 +313,8 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
 void Preview::judge_again() {
   needs = estimate_needs(network, demand, placement, found, rooms);
   fit = judge_fit(found, rooms, needs);
-  // Up to this headroom, the benchmarks were often late without one: journal/a-lead.md.
-  constexpr double kEasyHeadroom = 2.5;
+  // With more headroom, the benchmarks did better without one: journal/a-light-front.md.
+  constexpr double kEasyHeadroom = 1.3;
   const Scenario& scenario = network.scenario();
   fit.advises_lead = fit.headroom >= 1 && !rooms.front().offline && !scenario.apps.empty() &&
                      !scenario.background.has_lead() && !why_no_lead(scenario) &&
