@@ -74,3 +74,22 @@ An independent check by a model, on still rings, found both within the hour.
 
 The second is bounded and not cured, since parked packets must come out some time. New routes do the same, and that is the error just after a slot's start. The taper spread the same packets over most of a second.
 Letting them pass without using buckets would turn every burst into a gap, which is as wrong, and was not built. Mainsail now keeps one cut for a slot of 15 s, however its hosts' speeds change.
+
+## Its errors as it stands
+
+Eight local hosts, a cut by traffic, and the measure of the first tables, with the same probe of backlogs. Halyard at 0.25 ran for 9 s, and had 18 or 19 busiest queues over five slots. Mainsail at 0.02 ran for 8 s, and had 6. Cells are for seeds 1 and 2.
+
+| | error in ms: 0 to 50 ms | 50 to 100 | 100 to 200 | loss less the exact, points |
+|---|---|---|---|---|
+| Halyard: the next seed | 0.84, 0.70 | 1.45, 1.26 | 1.68, 1.78 | 0.038, -0.091 |
+| 20 ms, one cut | 1.58, 1.43 | 1.37, 1.58 | 0.99, 1.78 | 0.007, 0.008 |
+| 20 ms, 3 moves | 1.83, 1.48 | 3.21, 1.32 | 3.11, 1.52 | 0.009, 0.008 |
+| 10 ms, one cut | 0.87, 0.80 | 0.79, 1.17 | 0.54, 0.97 | 0.003, 0.005 |
+| 10 ms, 4 or 5 moves | 0.62, 1.30 | 0.99, 2.15 | 0.92, 2.20 | 0.004, 0.008 |
+| Mainsail: the next seed | 4.31, 3.49 | 3.42, 2.68 | 3.82, 3.36 | -0.031, 0.035 |
+| 20 ms, one cut | 0.41, 0.51 | 0.10, 0.23 | 0.07, 0.25 | 0.0001, 0.0000 |
+| 20 ms, 1 move | 0.10, 0.17 | 0.10, 0.26 | 0.07, 0.28 | 0.0001, -0.0003 |
+
+Loss meets its aim of 0.01 points. **Halyard's queues miss theirs** at 20 ms: just after a slot's start they are twice as far off as with another seed. The earlier table, of fewer queues, had them level. With 10 ms and one cut they are about level.
+
+Halyard's pairs at scale 1, with a lead and 20 ms, were at worst 0.13 and 0.25 ms off in mean wait, and 0.85 and 0.42 points in loss. A lead alone gave 0.09 and 0.05 ms, and 0.55 and 0.30 points. Allowing moves changed no figure, so those runs probably had none.
