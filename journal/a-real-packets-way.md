@@ -105,6 +105,16 @@ Runs on four cores lasted 8 s, three side by side and beside two demos. Those on
 | 108, with timers | | 1.30 to 1.39 million, nearly all late |
 | The demo on two cores | 1 of 6 `valid` | 1 of 6 |
 
+**As it is now**, with the three changes switched off and the timers on, on another quiet guest:
+
+| | thread µs | late, % | `valid` |
+|---|---|---|---|
+| 8 downloads on four cores, for 8 s, four runs side by side | 7.8 to 9.9 | 0 to 0.13 | **11 of 12** |
+| 62 with `--cores 0-15`, for 30 s: 850,000 to 880,000 packets/s | 10.4 to 10.7, in the edge alone | 1.6, 2.3, 2.0 | 0 of 3 |
+
+In the second, the hypervisor took 6 to 8 s, and nine in ten of the late packets had waited for their receiver's core.
+The first costs more than the 6 to 7 µs above. That may be the guest or the timers. But the three changes were judged only on 16 cores, so they may have gained something on four.
+
 **TCP's throughput and round trips.** Each seed was run with both. The round trip is the sum of the two ways' mean delays, from `packets.csv`.
 
 | | Mbit/s: before, after | ms: before, after |
