@@ -48,7 +48,7 @@ For paced flows that failed Halyard's download, with 2.0 points where the error 
 
 It misses two things. One is [below](#behind-a-link), and here is the other. A strictly periodic flow can keep in step with lumps of one size: at 130%, such a call was up to 8 points off, and the estimate 0.4 at most.
 
-Halyard at 0.05 and 0.083, with a table of packets, stays `valid`: its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.25 ms and 0.56 points.
+Halyard at 0.05 and 0.083, with a table of packets, passed these rules, though not [the later one](#behind-a-link): its worst estimate was 0.39 ms, where the worst error was 0.50. With its applications at 0.083 the worst estimates were 0.25 ms and 0.56 points.
 My first version counted a pair's packets at their first router, by their hops, and found none from servers. So it judged no download, and I took Halyard's silence for a pass. Mainsail's table showed it. A pair's packets are now those of `packets.csv`.
 
 An estimate starts afresh when a satellite changes host. No fate depends on it.
@@ -70,6 +70,8 @@ Halyard's download was no better: 1.6% for 0.9%, in one run of 12 s. So its paci
 
 Halyard's calls lose their packets elsewhere, at satellites and at gateways' uplinks.
 There the gap is the packet's time on the link before, times the share of the queue's load that came by that link. A packet's handle does not say where it came from. The share would have to come from a forecast of the flows, as hot buckets do. Measuring it from the gaps between lumps looks too noisy: about 1.5 µs over 1,000 packets, where 2.3 µs decides.
+
+Until then, every drop of a whole packet between routers counts as error. That fails Halyard's samples, which I had set out to avoid.
 
 ## Where the time goes
 

@@ -6,7 +6,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 
 ## Limits of the design
@@ -396,6 +395,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Two times that round alike ran as two arms](rounded-values-make-twin-arms.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
+- [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
 - [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run fell far behind, and was not stopped](run-far-behind-is-not-stopped.md)

@@ -105,7 +105,7 @@ def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
 def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(skein):
     settings = busy_satellite(1.1, sample=0.05)
     alone, split = (
-        send(skein, settings, probes(1.6, 300), hosts, workers) for hosts, workers in [(1, 1), (3, 2)]
+        send(skein, settings, probes(1.6, 300), hosts, workers, LATE) for hosts, workers in [(1, 1), (3, 2)]
     )
     assert alone.summary["synthetic"] == split.summary["synthetic"]
     assert alone.summary["lumps"] == split.summary["lumps"]
@@ -115,7 +115,7 @@ def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(ske
         False,
         True,
     ]
-    skein("replay", alone.folder)
+    assert skein("replay", alone.folder, "--json", expect=LATE).json()["identical"]
     assert "valid (sample 0.1)" in skein("run", skein.write(settings), "--offline", "--sample", 0.1).stdout
 
 

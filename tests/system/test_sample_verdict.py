@@ -64,8 +64,9 @@ def in_tandem(skein, mbps, sample, **options):
     return whole, send(skein, settings | {"background": {"sample": sample}}, packets, **options)
 
 
-def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein):
-    whole, sampled = in_tandem(skein, 700, 0.1, expect=LATE)
+@pytest.mark.parametrize("mbps, sample", [(700, 0.1), (540, 0.3)])
+def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein, mbps, sample):
+    whole, sampled = in_tandem(skein, mbps, sample, expect=LATE)
     assert loss(sampled.summary["real"]) - loss(whole.summary["real"]) > 0.01
     assert estimate(sampled)["loss"] > 0.01
 

@@ -19,11 +19,10 @@ double misplaced_drops(const LumpError& sum) {
   const double estimate =
       more >= 0 ? std::abs(more - undue) : std::min(undue - more * drops / (drops - more), drops);
   // A packet keeps others off the link before a full queue, and so finds room more often, but not among
-  // lumps. That is from none to all of its drops, and nothing measures it. A larger share would fail every
-  // sample of Halyard: see journal/bugs/sample-drops-too-many-behind-a-link.md.
-  constexpr double kLeastShare = 0.1;
+  // lumps. That can be all of its drops, and nothing measures it, so all count. See
+  // journal/bugs/sample-drops-too-many-behind-a-link.md.
   const bool are_whole = sum.subject.from != kNoNode || sum.subject.entry != LumpError::Subject::kNoEntry;
-  return std::max(estimate, are_whole ? kLeastShare * drops : 0);
+  return std::max(estimate, are_whole ? drops : 0);
 }
 
 }  // namespace
