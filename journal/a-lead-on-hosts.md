@@ -35,7 +35,15 @@ So one connection was throttled, and only in real time. Two things differed from
 - Detours kept a copy of up to 32 MiB of each stream, and could send it again by relays. A lead needs none.
 
 Copies are also packed now, each number in the bits that its range on the page needs. By those ranges that is about 16 bytes for 32; it was not measured.
-**This is a diagnosis by elimination.** Local hosts have no such tunnel, and the one local trial ran on a machine too busy to tell. What stands in the way is that all of the feed enters one machine.
+Local hosts have no such tunnel, and the one local trial ran on a machine too busy to tell.
+
+In a second trial on eight guests, with all three changes, the run started after 9 s in place of 23, and at scale 2 the lead held for 4 s. **No run with a lead has yet kept time between machines.** These stand in the way:
+
+| measured | likely cause, not confirmed |
+|---|---|
+| The front's host was over 1 ms behind, by its own threads, for 7 to 12% of the time while it had lead left | Its threads now sleep between windows. Polling without the raised priority has not been tried |
+| One guest lost 0.8 of a core, and the lead was then used up | Work did not leave it soon enough |
+| At scale 3.5 the front's host waited 0.6 to 1.3 s a second for link state | It builds every row of the routes, on the few cores that it has left |
 
 ## Is it right?
 
