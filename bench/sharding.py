@@ -93,6 +93,7 @@ def compare(arguments: argparse.Namespace, file: Path, scale: str) -> None:
     rates: dict[tuple[int, int], list[float]] = defaultdict(list)
     for seed in arguments.seeds:
         options = ["--scale", scale, "--set", f"seed={seed}", "--set", f"duration={arguments.duration}s"]
+        options += ["--no-moves"] * arguments.no_moves
         digests = set()
         for hosts, slack in cases:
             parked = ["--set", f"background.slack={slack}ms"] if slack else []
@@ -121,6 +122,7 @@ def main() -> None:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
     parser.add_argument("--duration", type=float, default=3, help="seconds")
     parser.add_argument("--no-single", action="store_true", help="leave out the runs on one host")
+    parser.add_argument("--no-moves", action="store_true", help="as for skein run")
     parser.add_argument("--each-host", action="store_true", help="print where each host's time goes")
     parser.add_argument("--guests", action="store_true", help="even with no trouble")
     trouble = parser.add_argument_group("troubles").add_argument
