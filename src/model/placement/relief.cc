@@ -197,6 +197,7 @@ std::vector<Laggard> find_laggards(const Pace& pace, HostSet hosts, std::span<co
   const Relief relief{pace, hosts, speeds, circumstances};
   std::vector<Laggard> laggards;
   size_t relieved = 0;
+  HostSet rest = hosts;
   double best = relief.time_for(hosts);
   while (const std::optional<Laggard> laggard = relief.worst_of(hosts)) {
     laggards.push_back(*laggard);
@@ -204,9 +205,17 @@ std::vector<Laggard> find_laggards(const Pace& pace, HostSet hosts, std::span<co
     const double time = relief.time_for(hosts);
     if (!relief.has_room(hosts) && kClearGain * time >= best) continue;
     relieved = laggards.size();
+    rest = hosts;
     best = time;
   }
   for (Laggard& laggard : std::span{laggards}.subspan(relieved)) laggard.is_needed = true;
+  // All the gain may have come from a later one.
+  for (Laggard& laggard : std::span{laggards}.first(relieved)) {
+    laggard.is_needed = !relief.has_room(rest) &&
+                        kClearGain * relief.time_for(rest) >= relief.time_for(rest | only(laggard.host));
+    if (laggard.is_needed) rest |= only(laggard.host);
+  }
+  std::ranges::stable_sort(laggards, {}, &Laggard::is_needed);
   return laggards;
 }
 

@@ -158,6 +158,13 @@ TEST_F(Balancing, TakesAllOfflineFromAHostThatLosesCoresWhileTheOthersWait) {
   EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.3}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}), speeds({1, 1, 0}));
 }
 
+TEST_F(Balancing, KeepsAHostThatLosesLittleThoughAnotherMustGo) {
+  go_offline();
+  EXPECT_THAT(
+      pass(7, {.busy = {0.2, 0.2, 0.2}, .stalled = {0, 0, 0.7}, .stolen = {0.02, 0.35, 0.02}, .pace = 0.2}),
+      speeds({1, 1, 0}));
+}
+
 TEST_F(Balancing, FindsAFarHostWhileAnEarlierMoveIsStillToCome) {
   balancer.start_afresh(RunTime{2s});
   EXPECT_THAT(pass(7, {.busy = {0.03, 0.03, 0.03}, .delay = {0ms, 30ms, 0ms}, .pace = 0.1}),
