@@ -29,6 +29,23 @@ void FrontDesk::adopt(const Epoch& epoch) {
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
   if (epoch.start == epoch.slot->start_without_moves) renumber_links(*epoch.slot);
+  if (epoch.start == epoch.slot->start) note_move(*epoch.slot);
+}
+
+bool FrontDesk::is_disturbed(RunTime time) const {
+  return time < disturbed_until_ || my_.lead.holes.has(time);
+}
+
+// With slack a move changes how long synthetic packets are parked on their way, so links get a burst or a
+// gap. New routes do that too, as a regular slot starts. A takeover has its hole.
+void FrontDesk::note_move(const Slot& slot) {
+  constexpr int kMostCrossings = 8;
+  const Nanos slack = my_.network.scenario().background.slack;
+  const uint64_t epoch = my_.network.epoch_at(slot.start);
+  if (slack == Nanos{0} || slot.moves.gainers == 0 || my_.network.calendar().stretch_start(epoch) == epoch ||
+      my_.lead.holes.has(slot.start))
+    return;
+  disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
 }
 
 // One that has no backlog has nothing to remember.
@@ -141,7 +158,7 @@ void FrontDesk::before_link(uint32_t link, TickTime enters) {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
-  note_rough(packet, my_.lead.holes.has(reached));
+  note_rough(packet, is_disturbed(reached));
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   note_rough(packet, std::ranges::binary_search(hot_->shed, number));
@@ -157,7 +174,7 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
-  note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
+  note_rough(packet, is_disturbed(my_.arrivals.now()));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {
