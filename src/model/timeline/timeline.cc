@@ -140,7 +140,6 @@ void Timeline::State::widen(EpochBuilder& builder, unsigned most) {
 // have met.
 void Timeline::State::set_early() {
   constexpr int kSlowerWhenShared = 2;
-  if (!keeps_time) return;
   early = epochs_early(network, ahead, size_of(network, *epochs.back()->slot),
                        (links_time.load() + routes_time.load()) * (is_ready ? kSlowerWhenShared : 1));
 }
@@ -238,12 +237,14 @@ bool Timeline::State::is_ahead(uint64_t slack) const {
 }
 
 // Few queues are ever as long as they may be. So with no clock, links past the run's end wait to be asked
-// for.
+// for, and no slot there is begun early.
 uint64_t Timeline::State::lead(Needs needs, uint64_t from) const {
-  if (needs == Needs::kRoutes) return ahead.routes + early;
-  if (keeps_time) return ahead.links + early;
-  const uint64_t end = network.epoch_at(RunTime{network.scenario().duration});
-  return std::min(ahead.links, ahead.routes + end - std::min(end, from));
+  if (keeps_time) return (needs == Needs::kRoutes ? ahead.routes : ahead.links) + early;
+  const uint64_t end = network.epoch_at(RunTime{network.scenario().duration}),
+                 left = end - std::min(end, from);
+  const uint64_t routes = std::clamp(left, ahead.routes, ahead.routes + early);
+  return needs == Needs::kRoutes ? routes
+                                 : std::min(ahead.links + routes - ahead.routes, ahead.routes + left);
 }
 
 // `slack` epochs come off the usual lead, but not off what a cursor has asked for. Cursors that follow the

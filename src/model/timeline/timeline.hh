@@ -19,7 +19,7 @@ struct TimelineOptions {
   unsigned start_threads = 0;
   // How many of `cores` no forwarding thread has. Once the run has had a change, it may use that many.
   unsigned spare_cores = 0;
-  // Whether cursors follow a clock. Slots that are slow to build are then begun earlier: see epochs_early().
+  // Whether cursors follow a clock. If not, less is built past the end of the run.
   bool keeps_time = false;
   // Epochs are built this far past the foremost cursor, and further for one that waits. The timeline adds
   // what the scenario needs: for links but not routes, its longest wait or the notices' lead.

@@ -26,17 +26,19 @@ TEST(SlowSlots, AreBegunTwiceTheirTimeAheadWithinAQuarterMoreMemory) {
             timeline_bytes(network, ahead, size) * 5 / 4);
 }
 
-TEST(SlowSlots, AreBuiltBeforeATimelineThatKeepsTimeIsReady) {
-  const Network network{parse(kStarlink, fmt::format("handover.phase = '300 ms'\n{}", kCrowd))};
+TEST(SlowSlots, AreBuiltBeforeATimelineIsReadyUnlessAnOfflineRunEndsFirst) {
   const auto slowly = [](const Slot&) {
     std::this_thread::sleep_for(200ms);
     return std::vector<uint8_t>{};
   };
-  for (const bool keeps_time : {false, true}) {
+  for (const auto& [keeps_time, duration] : {std::pair{true, 100ms}, {false, 100ms}, {false, 1000ms}}) {
+    Scenario scenario = parse(kStarlink, fmt::format("handover.phase = '300 ms'\n{}", kCrowd));
+    scenario.duration = duration;
+    const Network network{std::move(scenario)};
     Timeline timeline{network, {.keeps_time = keeps_time, .ahead = 0s, .assign_workers = slowly}};
     EpochCursor cursor{timeline};
     timeline.wait_until_ready();
-    EXPECT_EQ(cursor.peek(RunTime{300ms}) != nullptr, keeps_time);
+    EXPECT_EQ(cursor.peek(RunTime{300ms}) != nullptr, keeps_time || duration > 300ms);
   }
 }
 
