@@ -12,7 +12,7 @@ Offline or with a lead a move costs only time. So about every 1.5 s the first ho
 | Also within a long slot | Only at regular slots' starts | Mainsail's slots last longer than many runs, and than a guest's bad spell |
 | The first host builds the coming slot for itself | Reading the timeline's | That has only this host's routes, and is ready too late |
 | A move is asked for just before its time | As soon as it is found | Every later change, a loss too, must wait for it |
-| A share changes only to the edge of what two standard errors allow | The median speed, and a larger gain | A small difference that lasts is followed, and one stall is never beyond doubt |
+| A share changes only to the edge of what its standard error allows | The median speed, and a larger gain | A small difference that lasts is followed, and one stall is never beyond doubt |
 | Shares are rescaled by the median host | Speeds as measured | What slows all hosts alike then moves nothing |
 | The list of moves is folded at 20,000 entries | Keeping all | A cut by traffic moves hundreds of runs of satellites, and `status` carries the list |
 
@@ -52,9 +52,19 @@ Offline on a 32-core EPYC guest that lost 0.2 to 4 cores to its neighbours, so r
 
 Those runs showed three faults.
 
-- Halyard's second row should have been 40: a healthy host was relieved together with the slow one. Laggards were dropped only as a prefix of their list, and one that had lost a little to the hypervisor came first. A unit test shows that, and each must now be worth dropping by itself.
+- Halyard's second row should have been 40: a healthy host was relieved together with the slow one. Laggards were dropped only as a prefix of their list, and one that had lost a little to the hypervisor came first. A unit test shows that, and each must now be worth dropping by itself. The row was not timed again.
 - In Mainsail's first row one host was full and the others 60 to 71% busy, and nothing moved. Each search began a whole period before its cut, so it had no measured speeds yet.
-- In its last row the cuts chased trouble that had passed, for the same reason.
+- In its last row the cuts chased trouble that had passed, for the same reason. Neither is mended, but with slack a free move now waits for a slot's start.
+
+## On eight guests
+
+With 20 ms of slack, Mainsail at 0.5 carried 94 to 99 M packets a second, which is 4.2 times one guest. One run with `--no-moves` carried 141, or 6.1 times. Halyard at 6 carried 68 to 94, or 2.8 times.
+
+**Wrong guess:** that moves had cost Mainsail the difference. None had happened. In each slow run one host waited 3 to 4.4 s for link state, a second before the slot at 5 s, and three local hosts waited as long with `--no-moves`.
+That slot takes one builder over 2 s, and offline it was begun only 2 to 3 s ahead, which had sufficed for slower runs. Slow slots are now begun early offline too, as in real time. The local wait went from 2 s to none, with the same digest. The guests have not run it.
+
+Halyard's hosts were not within 10%: one stayed 85% busy and another 55%, through three moves. Of those only the last had any measured speeds, and a share then stopped two standard errors short. It now stops one short, which is not yet timed.
+**What stands in the way** is the delay: speeds take 1.3 s to measure, and a cut is made 2 s before it holds. The search should survey early, and cut late.
 
 ## Where eight local hosts' time goes
 

@@ -106,7 +106,7 @@ Pace::Host PaceMeter::pace_of(size_t host) const {
   return {work, work * cost, stalled_share(host), late, stolen_cores, crowded, doubt_of(host), rate};
 }
 
-// Two standard errors of the time for a piece of work, and all the time in which it waited for cores.
+// The standard error of the time for a piece of work, and all the time in which it waited for cores.
 double PaceMeter::doubt_of(size_t host) const {
   Nanos needed{0}, crowded{0};
   const std::vector<double> costs = each_spell(kFewestSpells, [&](const Moment& before, const Moment& after) {
@@ -121,7 +121,7 @@ double PaceMeter::doubt_of(size_t host) const {
   const double mean = std::accumulate(costs.begin(), costs.end(), 0.0) / count;
   double squares = 0;
   for (const double cost : costs) squares += (cost - mean) * (cost - mean);
-  const double noise = 2 * std::sqrt(squares / (count - 1) / count) / mean;
+  const double noise = std::sqrt(squares / (count - 1) / count) / mean;
   return needed > crowded ? (1 + noise) * to_seconds(needed) / to_seconds(needed - crowded) - 1 : INFINITY;
 }
 
