@@ -60,13 +60,14 @@ def with_hosts(a, v):
     return world(endpoints=endpoints, background={"lead": "100 ms"})
 
 
-@pytest.mark.parametrize("moves", [True, False])
-def test_packets_are_rough_after_a_move_within_a_slot_under_slack(skein, moves):
+@pytest.mark.parametrize("moves, dilation", [(True, 0), (True, 30), (False, 30)])
+def test_packets_are_rough_after_a_move_under_slack(skein, moves, dilation):
     """The move changes how long synthetic packets are parked, so links get a burst or a gap."""
     cuts = [{"at": "0 s", "hosts": "0*288 1*288"}, {"at": "500 ms", "hosts": "1*288 0*288"}]
     background = {"lead": "100 ms", "slack": "20 ms", "cuts": cuts if moves else cuts[:1]}
     packets = stream("a", "v", 20 * MS, 1500 * MS, start=MS)
-    result = send(skein, world(background=background), packets, hosts=2, expect=FINISHED)
+    time = {"dilation": dilation, "epoch": "20 ms"}  # At 30, a regular slot starts with the move.
+    result = send(skein, world(background=background, time=time), packets, hosts=2, expect=FINISHED)
     rough = [row["sent_ns"] // MS for row in result.packets if row["rough"]]
     assert rough == (list(range(501, 860, 20)) if moves else [])
     assert result.summary["verdict"] == ("late" if moves else "valid")

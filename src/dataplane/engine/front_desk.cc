@@ -37,15 +37,12 @@ bool FrontDesk::is_disturbed(RunTime time) const {
 }
 
 // With slack a move changes how long synthetic packets are parked on their way, so links get a burst or a
-// gap. New routes do that too, as a regular slot starts. A takeover has its hole.
+// gap. A takeover has its hole.
 void FrontDesk::note_move(const Slot& slot) {
   constexpr int kMostCrossings = 8;
   const Nanos slack = my_.network.scenario().background.slack;
-  const uint64_t epoch = my_.network.epoch_at(slot.start);
-  if (slack == Nanos{0} || slot.moves.gainers == 0 || my_.network.calendar().stretch_start(epoch) == epoch ||
-      my_.lead.holes.has(slot.start))
-    return;
-  disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
+  if (slack > Nanos{0} && slot.moves.gainers != 0 && !my_.lead.holes.has(slot.start))
+    disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
 }
 
 // One that has no backlog has nothing to remember.

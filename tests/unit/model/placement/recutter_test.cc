@@ -95,6 +95,14 @@ TEST(Recutter, FollowsTheLoadAndTheHostsSpeeds) {
   EXPECT_THAT(crowds.outcome_at(later, cutter.recut(third, alike)).loads, are_near(alike));
 }
 
+TEST(CutByTraffic, IsMadeForTheWholeRunIfRealPacketsCouldMeetAMove) {
+  const Crowds ahead{R"(background = {slack = "20 ms", lead = "1 s"}
+                        time = {dilation = 10})"};
+  EXPECT_FALSE(may_be_cut_again(ahead.network.scenario().background));
+  EXPECT_EQ(ahead.placement.surveyed, slots_to_survey(ahead.network, ahead.demand));
+  EXPECT_THAT(Crowds{kSlack}.placement.surveyed, testing::ElementsAre(0));
+}
+
 std::vector<double> cut_times(std::string_view time, double rate, int count) {
   const Network network{scenario_from_toml(fmt::format(R"(time = {}
       shells = [{{name = "s", altitude = "550 km", inclination = 53, planes = 6, per_plane = 5}}])",
