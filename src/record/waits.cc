@@ -1,6 +1,7 @@
 #include "record/waits.hh"
 
 #include <algorithm>
+#include <cstdint>
 #include <numeric>
 
 namespace skein {
@@ -23,9 +24,14 @@ Waits& Waits::operator+=(const Waits& later) {
 }
 
 Waits Waits::while_behind() const {
-  const double share = behind < in_all() ? to_seconds(behind) / to_seconds(in_all()) : 1;
+  // In whole numbers, since a damaged record's times may not come back from a double.
+  __extension__ using Wide = __int128;
+  const Wide kept = std::max(behind, Nanos{0}).count(), all = in_all().count();
   Waits part = *this;
-  const auto shrink = [&](Nanos& wait) { wait = std::chrono::round<Nanos>(share * wait); };
+  if (kept >= all) return part;
+  const auto shrink = [&](Nanos& wait) {
+    wait = Nanos{static_cast<int64_t>((wait.count() * kept + all / 2) / all)};
+  };
   for (Nanos* wait : {&part.for_workers, &part.for_edge, &part.for_link_state, &part.self_made})
     shrink(*wait);
   for (Nanos& wait : part.for_peer) shrink(wait);
