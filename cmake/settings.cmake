@@ -48,7 +48,7 @@ if(SKEIN_SYNTAX_ONLY)
 endif()
 if(SKEIN_SANITIZE)
   add_compile_options(-fsanitize=${SKEIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
-  # Clang adds these two to GCC's checks. The first stops at absurd times in mutated records.
+  # Clang adds these two to GCC's checks. The unit tests have not been shown to pass with them.
   if(SKEIN_SANITIZE STREQUAL "address,undefined" AND CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
     add_compile_options(-fno-sanitize=float-cast-overflow,function)
   endif()

@@ -152,7 +152,7 @@ A cold run on 32 idle cores took 1,764 s.
 | `orbit_test` | 69 | 38 | 32 | 14, 9, 16 |
 | The library `base` | 84 | 55 | | |
 
-Every unit test was run under it, and the first seed of each seeded test, and the run on two hosts. It has GCC's checks, and two more that are turned off. One of those, `float-cast-overflow`, stops in `Waits::while_behind` when a mutated record has a wait of 292 years. That is not mended.
+Every unit test was run under it, and the first seed of each seeded test, and the run on two hosts. It has GCC's checks, and two more that are turned off. One of those, `float-cast-overflow`, stopped in `Waits::while_behind` when a mutated record had a wait of 292 years. That now counts in whole numbers, and its own tests pass with the check. The check stays off, since the other unit tests have not been run with it.
 
 **`DenseOracle` sees Clang's TSan,** and runs only the best instruction set there, as it meant to. The other two builds still compare every set. Its gain was not measured again.
 
