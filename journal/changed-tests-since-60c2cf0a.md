@@ -16,7 +16,7 @@ No test has the old one's limit of 1% late. That needs twelve quiet cores, and C
 
 ## Since fa372f0f
 
-Another model, which wrote none of these, read them without running them.
+Another model, which wrote none of these, read each, and ran only the rings.
 
 | change | verdict |
 |---|---|
@@ -24,7 +24,7 @@ Another model, which wrote none of these, read them without running them.
 | `one_epoch.py` leaves some hops out of its search for loops | Right. It leaves out only a hop that is dated at its epoch's very start, and later than the hop before would have brought it. Any other second visit still counts. No planted breach puts a loop beside such a wait |
 | The planted breaches `a_disordered_run_is_called_exact` and `exact_order_does_not_wait` | As strict. Each sets `repeatable` with `exact`, so the new check of those two cannot catch it in place of the old one |
 | The dense oracle's guard, `HWY_IS_TSAN` | The same as before under GCC. Under Clang's TSan it now runs only the best instruction set, as was meant. Other builds run every set |
-| The rings `between` and `knock-on` in `test_lead.py`, whose real flows went from 40 to 60 Mbit/s | As strict, with the same limits. At 40 their first links are offered 117%, and at 60 they are offered 137%. The commit gives no reason, and I did not find whether 40 failed |
+| The rings `between` and `knock-on` in `test_lead.py`, whose real flows went from 40 to 60 Mbit/s | As strict, with the same limits. The commit gives no reason, so I ran both at 40. The lead gave the exact model's figures, but the second pair had almost no queue, which the test demands |
 | `moves.py` expects every real hop on the front's host | Right, and only with a `front_host` |
 | The M/D/1 test of a sample accepts `late` | Stricter. Its limit on the wait is the same, and it now checks the estimate. The deleted test of a warning about lumps became `test_sample_verdict.py` |
 | Slack's tests of a slot's start, of its taper's warning and of three refusals | They changed with the design. The open bug's test of a nearly full link is now an ordinary one, with a tenth of the limit |
