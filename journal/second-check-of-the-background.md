@@ -32,10 +32,9 @@ A steady 85 Mbit/s passes a link of 100 with a queue of 20 ms. One move takes tw
 | | synthetic packets lost | longest real wait, ms | verdict |
 |---|---|---|---|
 | No slack, or no move | 0 | 2.2 | `valid` |
-| A move within a slot | 88 | 20.0 | At first `valid`. It is `late` with the change that marks such packets rough |
-| A move as a slot starts, with the same routes | 88 | 20.0 | Still `valid` |
+| A move, within a slot or as one starts | 88 | 20.0 | `valid` at first, and now `late` |
 
-The sky is now cut again only at slots' starts, and the manual describes the burst. I have no figure for a large sky: Halyard at scale 0.1 on six hosts made no move in 20 s. Its 41 pairs were then within 0.45 ms and 0.5 points of a lead without slack.
+The first fix marked real packets rough only after a move within a slot. Now any move marks them, and with a lead and slack the sky is cut only once. With slack alone it is cut again at slots' starts, so synthetic figures still have such bursts, as the manual says. I have no figure for a large sky: Halyard at scale 0.1 on six hosts made no move in 20 s. Its 41 pairs were then within 0.45 ms and 0.5 points of a lead without slack.
 
 ### Slack changed what a controller achieved
 
@@ -53,7 +52,7 @@ With the balancer and 20 ms of slack, a ring lost 1.01% for 0.65%, and its delay
 | Sweeps | 3 of 16 offline runs on four hosts: plain, with slack and with a lead. They met 12 kills, cuts, pauses and wiped disks | Every run counted, had the digest of a run with no fault, and was fetched with the same bytes |
 | Joined segments | Three downloads of 20 MB with loss, captured at the receiver | The bytes were intact. Each of 15,928 frames, 7,538 of them joined, was exactly some rows of `packets.csv`, and none came before its last row was due |
 | One download at 500 Mbit/s | Three runs, in turn with 0.5.1 | 482.6 to 482.7 Mbit/s, where arithmetic gives 482.7 and 0.5.1 had 481 to 484. A ping beside it took 12 to 16 ms, and 16 to 17 with 0.5.1, whose runs were all `late` |
-| Results of 0.5.1 | Four, two in loose order and one of those with slips | Every value and file comes back. This was before loose order was deleted |
+| Results of 0.5.1 | Four, two in loose order and one of those with slips | Every value and file comes back, with loose order deleted too |
 
 ## Faults
 
