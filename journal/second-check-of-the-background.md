@@ -21,9 +21,9 @@ A Poisson real flow shares a link of 1 Gbit/s with one load, and a second load j
 | 700 and 330 | 0.25 | 2.8 | 3.0 | 8.3 |
 | 500 and 520 | 0.25 | 2.4 | 2.7 | 5.2 |
 
-While the first link sends the real packet it sends no other, so the full queue beyond has had time to make room. Lumps lose that. A pair that loses a tenth now makes the run `late`, but the last two rows are still `valid`, and [the bug is open](bugs/sample-drops-too-many-behind-a-link.md).
+While the first link sends the real packet it sends no other, so the full queue beyond has had time to make room. Lumps lose that. The first fix made a run `late` if a pair lost a tenth, which left the last two rows `valid`. [Every such drop now counts as error](bugs/sample-drops-too-many-behind-a-link.md), and they are `late` too.
 
-Of 88 random worlds, 6 were refused, 68 were `valid` and within 0.5 ms and a point, and 5 were `valid` and further off. Of the 9 that were `late`, 3 had every pair within those limits.
+Before those fixes, of 88 random worlds, 6 were refused, 68 were `valid` and within 0.5 ms and a point, and 5 were `valid` and further off. Of the 9 that were `late`, 3 had every pair within those limits.
 
 ### A move under slack sends a burst
 
