@@ -55,7 +55,7 @@ def host_process(client: int) -> int:
 
 
 def run(arguments: argparse.Namespace, file: Path, seed: int, pause_s: float, folder: Path) -> None:
-    command = [arguments.skein, "run", file, "--hosts", "3", "--sync", "exact", "--out", folder]
+    command = [arguments.skein, "run", file, "--hosts", "3", "--out", folder]
     command += ["--set", f"seed={seed}", "--set", f"duration={arguments.duration}s"]
     command += ["--cores", arguments.cores] if arguments.cores else []
     log = folder.with_suffix(".log")

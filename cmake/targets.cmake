@@ -50,7 +50,7 @@ function(skein_library name)
     # This test needs its threads to be on a core: an engine rightly blames itself for a wait that it slept through.
     set(alone "RealTime.AWaitIsPutDownTo*")
     # Under a sanitizer these take minutes, so they start first.
-    set(longest "*DenseOracle.*:Detours.*:LossBursts.*:LooseOrder.*:Handovers.*")
+    set(longest "*DenseOracle.*:Detours.*:LossBursts.*:Handovers.*")
     set(discovery DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
     set(seeded ENVIRONMENT "RC_PARAMS=seed=1")
     gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "-${alone}:${longest}" PROPERTIES ${seeded})

@@ -237,6 +237,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Tests that need no clock](tests-without-a-clock.md) | A table of real packets for an offline run, and the tests that moved to it |
 - [A second look at the fixes of 0.6.0, and at the tests that they changed](second-look-at-0.6.0.md)
 - [What the second look left: marks on a LAN, late copies of routes, and short tables](what-the-second-look-left.md)
+- [No loose order: what went with it, and what stays for stored results](no-loose-order.md)
 
 ## The code
 

@@ -44,7 +44,6 @@ def _parser() -> argparse.ArgumentParser:
         help="one, or one for each --skein",
     )
     add("--workers", type=int, metavar="N", help="as for skein run")
-    add("--sync", choices=("exact", "loose"), help="as for skein run")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for skein run")
     add("--duration", type=float, metavar="SECONDS", help="of each run; by default 60")
     add("--seeds", type=int, metavar="N", help="runs at each scale; by default 3")
@@ -90,7 +89,6 @@ def _parse() -> tuple[list[str], Settings]:
         short=given.short,
         out=given.out.resolve(),
         clusters=dict(zip(programs, clusters)),
-        sync=given.sync,
         probe_s=given.probe,
         first_scale=given.first,
         step=given.step,

@@ -44,7 +44,6 @@ class Settings:
     short: bool
     out: Path
     clusters: dict[Path, Path] = field(default_factory=dict)  # For programs whose hosts are not `cluster`'s.
-    sync: str | None = None
     probe_s: float = 0  # The length of a search's first runs. 0 for none.
     first_scale: float = 1
     step: float = 0.05

@@ -92,8 +92,6 @@ def run_trial(settings: Settings, program: Path, file: Path, name: str, *options
     command = [str(program), "run", str(file), *settings.placement()]
     for override in (f"duration={settings.duration_s}s", *settings.overrides):
         command += ["--set", override]
-    if settings.sync and "--offline" not in options:
-        command += ["--sync", settings.sync]
     log = folder / "run.log"
     with tempfile.TemporaryDirectory(dir=settings.out) as store, log.open("w") as output:
         launched_ns = time.time_ns()

@@ -6,7 +6,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
+None.
 
 ## Limits of the design
 
@@ -257,6 +257,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [After a restart with two hosts dead, a result kept one copy for five minutes](lone-copy-waits-for-dead-hosts.md)
 - [A one-host run with one holder got no result when its machine died](lone-holder-never-saves-a-run.md)
 - [A holder that died before a third host came up wrote another result](lone-stale-holder-writes-another-result.md)
+- [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
 - [A host that took 10 s to list its runs passed for a silent one](long-listing-passes-for-silence.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)

@@ -63,7 +63,7 @@ struct Ending {
   // For a delivered packet, due - sent = propagation + wait. Fixed delays count as propagation.
   Nanos propagation{0}, wait{0};
   Nanos jitter{0};  // The part of `wait` that is not queueing.
-  Nanos slip{0};    // How far loose order put it back, in all. Above 0 if loose order touched it.
+  Nanos slip{0};    // How far an earlier release's loose order put it back, in all.
   // If a bucket dropped it: the far end of that link from `node`, or `node` for a router's own bucket.
   NodeId bucket_to = kNoNode;
   uint8_t joined = 0;   // How many TCP segments its receiver was given as one, with it. 0 if it came alone.

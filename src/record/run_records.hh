@@ -21,8 +21,7 @@ struct Place {
 };
 
 // Whether hosts wait for each other without limit, or only as long as they can and still keep time.
-// kLoose keeps pace over a slow network. It is not the default, since packets then slip and the run is
-// `late`. Ask for it when pace matters more than exact times: journal/loose-order.md.
+// Only runs of releases up to 0.5.1 can be kLoose.
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.

@@ -56,7 +56,7 @@ def start_a_mirrored_run(estate, hosts, holder, position=0):
         duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="a")], apps=[app]
     )
     estate.up()
-    client = skein.start_run(settings, "--hosts", hosts, "--sync", "loose", *estate.options)
+    client = skein.start_run(settings, "--hosts", hosts, *estate.options)
     run = skein.wait_for_run_time(client, 0, *estate.options)["run"]
     (data,) = estate.files_on("m1", holder)
     wait_until(lambda: has_mirrored(data, position, written), "a mirror on the other machine")

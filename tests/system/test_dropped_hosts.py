@@ -196,7 +196,7 @@ def test_a_host_that_returns_on_a_full_disk_hands_over_its_last_packets(skein, m
     endpoints = [endpoint("london", host="h3"), endpoint("new-york", host="h0")]
     apps = [{"on": "london", "command": script}]
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=apps)
-    client = skein.start_run(settings, "--hosts", 4, "--sync", "loose", *cluster.options)
+    client = skein.start_run(settings, "--hosts", 4, *cluster.options)
     run = skein.wait_for_run_time(client, 0.5, *cluster.options)["run"]
     wait_until(began.exists, "the application")
     cluster.signal(["h3"], signal.SIGSTOP)

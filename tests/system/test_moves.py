@@ -15,8 +15,6 @@ pytestmark = [pytest.mark.faults, pytest.mark.busy]
 LOAD = background_load(packets_per_s=750_000, terminals=20_000)
 SKY = {"shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"}]}
 SLOW = "h2"
-# Planes never move in loose order, which a busy moment in the rehearsal would choose.
-EXACT = ("--sync", "exact")
 
 
 def stall_once(trial):
@@ -54,7 +52,7 @@ def count_at_start(trial, name):
 @pytest.mark.parametrize("pause_s", [0, 1])
 def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
     """Nothing else may slow a host, and this one is slow in every second by which the hosts are judged."""
-    trial = Trial(machines(3).share_no_cores(), 10, *EXACT, **LOAD, **SKY)
+    trial = Trial(machines(3).share_no_cores(), 10, **LOAD, **SKY)
     trial.summary = trial.skein.wait_for_run_time(trial.run, 0, *trial.machines.options)
     before = count_at_start(trial, SLOW)
     move = slow_until_planes_are_to_move(trial)
@@ -80,7 +78,7 @@ def test_a_move_under_a_frozen_sky_is_listed_though_the_run_was_stopped_before_i
     Under a light load only the paused host stands out, so the move is agreed some 8 s before its time.
     """
     sky = {**SKY, "time": {"dilation": 0, "epoch": "10 s"}}
-    trial = Trial(machines(3), 600, *EXACT, **sky, terminal={"access_delay": "10 s"})
+    trial = Trial(machines(3), 600, **sky, terminal={"access_delay": "10 s"})
     trial.summary = trial.skein.wait_for_run_time(trial.run, 0, *trial.machines.options)
     move = slow_until_planes_are_to_move(trial)
     trial.ask("stop")
@@ -96,7 +94,7 @@ def test_a_move_under_a_frozen_sky_is_listed_though_the_run_was_stopped_before_i
 def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     """A move holds from the next epoch, so only a long one leaves time for a fault before it."""
     pace = {"dilation": 2, "epoch": "7500 ms"} if early_s > 1 else {"dilation": 10}
-    trial = Trial(machines(3), 11, *EXACT, **LOAD, **SKY, time=pace).wait_for_traffic()
+    trial = Trial(machines(3), 11, **LOAD, **SKY, time=pace).wait_for_traffic()
     (had,) = (satellites_of(host) for host in trial.summary["hosts"] if host["name"] == victim)
     earlier_moves = len(trial.summary["moves"])
     move = slow_until_planes_are_to_move(trial)
@@ -130,7 +128,7 @@ def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
 
 
 def test_a_host_that_was_relieved_takes_only_its_endpoint_down(machines):
-    trial = Trial(machines(3), 600, *EXACT).wait_for_traffic()
+    trial = Trial(machines(3), 600).wait_for_traffic()
 
     def relieved():
         hosts = trial.ask("status", "--json").json()["hosts"]
@@ -148,7 +146,7 @@ def test_a_host_that_was_relieved_takes_only_its_endpoint_down(machines):
 
 
 def test_with_no_moves_a_slow_host_keeps_its_satellites(machines):
-    trial = Trial(machines(3), 4, *EXACT, "--no-moves")
+    trial = Trial(machines(3), 4, "--no-moves")
     trial.summary = trial.skein.wait_for_run_time(trial.run, 0, *trial.machines.options)
     while time.time_ns() < trial.summary["start_unix_ns"] + 4e9:
         stall_once(trial)

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from promises.result import Result
-from support.program import BAD_INPUT, REPOSITORY
+from support.program import BAD_INPUT, FINISHED, REPOSITORY
 
 OLD = REPOSITORY / "tests/data/store-0.1.0"
 REMOVED = "20270105-110519-f85855"
@@ -125,3 +125,21 @@ def test_a_run_that_was_saved_with_a_proof_opens_whole(skein):
     assert result.summary["proof"] == "replayed" and any(row["off_ns"] for row in result.packets)
     assert_keeps(result.summary, json.loads((proved / "told/summary.json").read_text()))
     assert_keeps(rows_of(result.folder), rows_of(proved / "told"))
+
+
+def test_a_loose_run_opens_whole_and_its_scenario_runs_in_exact_order(skein):
+    unpack(skein, "loose-0.5.1")
+    shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
+    skein("fetch", "last", "--out", "result")
+    assert_keeps_every_file(skein.folder / "result", skein.folder / "told", at_least=17)
+    [slipped] = [row for row in Result(skein.folder / "result").packets if row["slip_ns"]]
+    assert "Loose order put it back" in skein("explain", "result", slipped["id"]).stdout
+    replay = skein("replay", "result", "--json", expect=None).json()
+    assert_keeps(replay["real"], json.loads((skein.folder / "replay.json").read_text())["real"])
+    assert (replay["sync"], replay["outcome"]) == ("loose", "differs")
+
+    refusal = skein("run", "result/scenario.toml", "--sync", "loose", expect=BAD_INPUT).stderr
+    assert "loose order is gone" in refusal and "background.lead" in refusal
+    skein("run", "result/scenario.toml", "--hosts", 2, "--sync", "exact", "--out", "again", expect=FINISHED)
+    again = Result(skein.folder / "again").summary
+    assert (again["sync"], again["exact"]) == ("exact", True) and again["real"]["delivered"] > 0

@@ -119,11 +119,11 @@ def test_the_command_gives_no_path_over_a_link_that_loses_everything(skein, ends
 
 
 @pytest.mark.faults
-def test_in_loose_order_no_path_crosses_a_host_that_is_dead_but_not_yet_cut(skein, local_cluster):
+def test_no_path_crosses_a_host_that_is_dead_but_not_yet_cut(skein, local_cluster):
     cluster, way = local_cluster(3), ("london", "server")
     ends = [endpoint("london", host="h0"), {**GROUND["endpoints"][1], "host": "h2"}]
     settings = scenario(duration="600 s", apps=[sender(*way)], **{**GROUND, "endpoints": ends})
-    run = skein.start_run(settings, *cluster.options, "--sync", "loose", *ANY_PORT)
+    run = skein.start_run(settings, *cluster.options, *ANY_PORT)
     view = View(run)
     skein.wait_for_run_time(run, 2.1, *cluster.options)
     os.kill(cluster.pid("h2"), signal.SIGSTOP)  # Its connections stay open, so only its silence tells.

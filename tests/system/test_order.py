@@ -67,7 +67,7 @@ def test_a_host_that_the_user_chose_stays_with_no_satellites(skein, machines, op
 
 @pytest.mark.alone
 @needs_delay_line
-def test_loose_order_is_not_chosen_while_leaving_hosts_out_would_do(skein, machines):
+def test_hosts_are_left_out_down_to_one_if_that_keeps_time(skein, machines):
     sync, hosts, _ = run(skein, lab_with_slow(machines, ["h0", "h2"]), LIGHT)
     assert (sync, hosts) == ("exact", ["h1"])
 
@@ -77,7 +77,7 @@ def test_a_network_too_slow_for_a_load_that_needs_it_is_announced(skein, machine
     lab = lab_with_slow(machines, ["h0", "h1"], 2)
     too_much_for_one = scenario(duration="20 ms", **background_load(20_000_000))
     sync, hosts, done = run(skein, lab, too_much_for_one, "--workers", 1)
-    assert (sync, hosts, done.status) == ("loose", lab.names, LATE)
+    assert (sync, hosts, done.status) == ("exact", lab.names, LATE)
     assert done.stderr.index("the run will be `late`") < done.stderr.index("has started")
 
 

@@ -103,45 +103,16 @@ def test_a_light_paused_run_catches_up_and_equals_its_replay_to_the_end(skein, l
     assert report["real"]["identical"] == len(result.packets)
 
 
-def check_loose_run(skein, result):
-    """A loose run may be anything but wrong and `valid`."""
-    summary = result.summary
-    assert summary["sync"] == "loose"
-    slipped = [row for row in result.packets if row["slip_ns"]]
-    assert summary["real"]["slipped"] == len(slipped)
-    assert summary["real"]["late"] >= len(slipped)
-    assert summary["exact"] or summary["verdict"] == "late"
-    assert summary["exact"] == (not slipped and summary["releases"]["out_of_order"] == 0)
-    report = replay(skein, result.folder, expect=(LATE, DIFFERS) if summary["verdict"] == "late" else VALID)
-    assert report["identical"] or not summary["exact"], report
-    return report
-
-
-@pytest.mark.faults
-@pytest.mark.parametrize("stall", [0, 0.003, 0.02, 0.3])
-def test_a_stalled_loose_run_is_late_or_passes_its_replay(skein, local_cluster, stall):
-    draw = random.Random(int(stall * 1000))
-    cluster = local_cluster(3)
-    run = skein.start_run(congested_scenario(draw, SHELL), *cluster.options, "--sync", "loose")
-    skein.wait_for_run_time(run, 0.2, *cluster.options)
-    pause_at_random(draw, run, pause_host(cluster, draw), [stall] * 3 if stall else [])
-    result = run.result()
-    check_loose_run(skein, result)
-    if stall > 0.1:
-        assert not result.summary["exact"] and result.summary["real"]["slipped"] > 0
-
-
 @needs_delay_line
 @pytest.mark.faults
-@pytest.mark.parametrize("delay", [0.0003, 0.002, 0.01])
-def test_a_delayed_loose_run_is_late_or_passes_its_replay(skein, machines, delay):
+@pytest.mark.parametrize("delay", [0.002, 0.01])
+def test_a_run_over_a_slow_network_equals_its_replay(skein, machines, delay):
     cluster = machines(2)
     cluster.start()
     cluster.network.delay(cluster.names, delay)
-    result = skein.run(congested_scenario(random.Random(3), SHELL), *cluster.options, "--sync", "loose")
-    check_loose_run(skein, result)
-    if delay >= 0.01:
-        assert result.summary["verdict"] == "late" and not result.summary["exact"]
+    result = skein.run(congested_scenario(random.Random(3), SHELL), *cluster.options, "--hosts", 2)
+    assert result.summary["exact"] and len(result.summary["hosts"]) == 2
+    assert replay(skein, result.folder, expect=(VALID, LATE))["identical"]
 
 
 def test_a_planted_wrong_queue_is_caught(skein):

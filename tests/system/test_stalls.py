@@ -151,13 +151,12 @@ def test_a_long_timeout_rides_out_one_hosts_stall(machines):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("sync", ["exact", "loose"])
 @pytest.mark.no_moves
-def test_a_death_that_only_one_host_notices_at_once_stops_no_run(skein, machines, sync):
+def test_a_death_that_only_one_host_notices_at_once_stops_no_run(skein, machines):
     cluster = machines(3)
     cluster.start()
     settings = scenario(duration="600 s", host_timeout="7 s")
-    run = skein.start_run(settings, *cluster.options, "--hosts", 3, "--sync", sync)
+    run = skein.start_run(settings, *cluster.options, "--hosts", 3)
     skein.wait_for_run_time(run, 0.2, *cluster.options)
     cluster.network.cut(["h2"], ["h1"])
     cluster.kill(["h2"])

@@ -120,10 +120,9 @@ def test_a_second_host_is_lost_while_the_others_agree_on_the_first(machines):
 
 
 @pytest.mark.faults
-@pytest.mark.parametrize("sync", ["exact", "loose"])
 @pytest.mark.no_moves
-def test_a_host_is_lost_as_it_takes_satellites_over(machines, sync):
-    trial = Trial(machines(4), 600, "--sync", sync).wait_for_traffic()
+def test_a_host_is_lost_as_it_takes_satellites_over(machines):
+    trial = Trial(machines(4), 600).wait_for_traffic()
     trial.kill(["h3"])
     while "routes avoid h3" not in trial.machines.hosts["h0"].output:
         assert trial.run.status is None
@@ -131,8 +130,7 @@ def test_a_host_is_lost_as_it_takes_satellites_over(machines, sync):
     trial.kill(["h2"])
     result = finish_soon_after(trial, ["h3", "h2"])
     assert_the_sky_is_back(result)
-    if sync == "exact":
-        assert_a_replay_agrees_after_the_gap(trial, result)
+    assert_a_replay_agrees_after_the_gap(trial, result)
 
 
 def test_skipped_births_are_counted_apart_on_any_hosts(skein):

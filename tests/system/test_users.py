@@ -269,9 +269,8 @@ def test_a_run_on_three_hosts_with_a_real_program_and_a_live_change_replays(skei
 
 
 @pytest.mark.faults
-@pytest.mark.parametrize("order", ["exact", "loose"])
-def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
-    trial = Trial(machines(3), 12, "--sync", order, **EVERYWHERE)
+def test_the_users_of_a_lost_host_start_anew_on_the_others(machines):
+    trial = Trial(machines(3), 12, **EVERYWHERE)
     trial.wait_for_traffic()
     trial.kill(["h1"])
     result = trial.finish(DEGRADED)
@@ -279,6 +278,5 @@ def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
     assert result.summary["users"][0]["lost"] is None and result.summary["users"][0]["loss"] is None
     # Five connections in nine had an end there.
     objects = {row["second"]: row["objects"] for row in result.table("users")}
-    # In loose order a stall puts some of one second's objects off to the next.
     assert statistics.median(objects[second] for second in range(7, 12)) > 0.6 * 200 / 0.8
     assert objects[10] + objects[11] > 2 * 0.6 * 200 / 0.8

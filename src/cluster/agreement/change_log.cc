@@ -72,7 +72,6 @@ ChangeLog::ChangeLog(HostId self, size_t hosts, bool routes_round_losses, Change
       routes_round_losses_(routes_round_losses),
       only_the_link_after_(timeout.only_the_link_after()),
       target_(target),
-      roll_call_(self, hosts, broadcast),
       consensus_(self, hosts, std::move(broadcast)),
       up_(all_),
       kept_(all_) {}
@@ -109,7 +108,7 @@ void ChangeLog::step(Nanos now, Openness openness) {
   if (openness != Openness::kToAll) steering_.reset();
   const HostSet overdue = overdue_at(now);
   for (;;) {
-    const bool has_requests = may_propose_requests();
+    const bool has_requests = !asked_.empty() || steering_;
     if (!consensus_.is_deciding()) {
       const bool must_recover =
           routes_round_losses_ && openness != Openness::kToNothing &&
@@ -129,13 +128,6 @@ void ChangeLog::step(Nanos now, Openness openness) {
 bool ChangeLog::must_catch_up(Nanos now) const {
   return up_ != all_ && now >= proposed_at_ + kBetweenSkips && contains(up_, self_) &&
          target_.end_of_arrears() != 0;
-}
-
-// It also answers the others' roll calls.
-bool ChangeLog::may_propose_requests() {
-  const bool is_wanted = (!asked_.empty() || steering_) && !consensus_.is_deciding();
-  const bool are_all_awake = roll_call_.advance(kept_, is_wanted && calls_roll_);
-  return is_wanted && (are_all_awake || !calls_roll_);
 }
 
 void ChangeLog::propose(Nanos now, Openness openness) {

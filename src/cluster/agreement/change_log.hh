@@ -7,7 +7,6 @@
 
 #include "base/host_timeout.hh"
 #include "cluster/agreement/consensus.hh"
-#include "cluster/agreement/roll_call.hh"
 
 namespace skein {
 
@@ -86,12 +85,8 @@ class ChangeLog {
   // It needs no majority, since nobody is told that it holds. Each side of a partition has its own
   // controller.
   void ask_to_steer(LoggedAnswer answer) { steering_ = std::move(answer); }
-  // From now on it proposes a request only once every host has shown itself awake. That is for loose order,
-  // in which nothing else waits for a stalled host.
-  void call_roll_first() { calls_roll_ = true; }
   void hear(HostId from, Round round) { consensus_.hear(from, std::move(round)); }
   void hear(HostId from, Confirmation confirmation) { consensus_.hear(from, confirmation); }
-  void hear(HostId from, RollCallStep step) { roll_call_.hear(from, step); }
   void lose(HostId peer, Nanos now);
 
   void step(Nanos now, Openness openness);
@@ -111,7 +106,6 @@ class ChangeLog {
   };
 
   const char* own_objection(Openness openness) const;
-  bool may_propose_requests();
   void propose(Nanos now, Openness openness);
   bool must_catch_up(Nanos now) const;
   void carry_out(const std::vector<Proposal>& proposals);
@@ -130,13 +124,12 @@ class ChangeLog {
   const bool routes_round_losses_;
   const Nanos only_the_link_after_;
   ChangeTarget& target_;
-  RollCall roll_call_;
   Consensus consensus_;
   HostSet up_;    // Those that the log has not taken down.
   HostSet kept_;  // This host, and the peers that it has not lost.
   uint64_t last_epoch_ = 0, last_return_ = 0, last_ticket_ = 0;
   uint64_t takeovers_end_ = 0;  // The epoch after the latest loss.
-  bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
+  bool is_holding_ = false, is_abandoned_ = false;
   std::map<HostId, Nanos> lost_at_;
   Nanos proposed_at_{};
   HostSet new_losses_ = 0, proposed_overdue_ = 0;

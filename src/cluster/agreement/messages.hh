@@ -48,12 +48,7 @@ struct Confirmation {
   bool is_stored = false;  // All up to that one are on its disk.
 };
 
-// The sender has taken that many steps of roll calls. It is no part of a decision.
-struct RollCallStep {
-  uint64_t number = 0;
-};
-
-using AgreementMessage = std::variant<Round, Confirmation, RollCallStep>;
+using AgreementMessage = std::variant<Round, Confirmation>;
 // Sends to every peer, in order.
 using TellPeers = std::function<void(const AgreementMessage&)>;
 

@@ -108,7 +108,6 @@ Lines order(const Json& found) {
                     counted(test["hosts"].size(), "host"), milliseconds(test["lookahead_ns"]),
                     percent(test["over_1ms"]), percent(test["over_7ms"])));
   }
-  lines.push_back(fmt::format("a run would use {} order", found["sync"].get<std::string>()));
   for (const Json& note : found["notes"]) lines.push_back(note);
   return lines;
 }

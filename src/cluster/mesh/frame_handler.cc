@@ -4,9 +4,8 @@
 
 namespace skein {
 
-FrameHandler::FrameHandler(PeerRoster& roster, const RunClock& clock)
+FrameHandler::FrameHandler(PeerRoster& roster)
     : roster_(roster),
-      clock_(clock),
       connections_(roster.size()),
       detours_(
           roster.self(), roster.size(),
@@ -57,11 +56,9 @@ bool FrameHandler::take(HostId from, std::string_view frame) {
   return true;
 }
 
-void FrameHandler::caught_up(Nanos time) {
+void FrameHandler::caught_up() {
   PeerPort* const port = port_;
-  if (port == nullptr || roster_.was_paused()) return;
-  const RunTime now = clock_.now();
-  port->caught_up(now - (own_time() - time));
+  if (port != nullptr && !roster_.was_paused()) port->caught_up();
 }
 
 void FrameHandler::tick(Nanos now) {

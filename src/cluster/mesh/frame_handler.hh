@@ -3,7 +3,6 @@
 #include <atomic>
 #include <vector>
 
-#include "base/run_clock.hh"
 #include "cluster/mesh/detours.hh"
 #include "cluster/mesh/stream_thread.hh"
 #include "dataplane/frame/peers.hh"
@@ -14,7 +13,7 @@ namespace skein {
 // threads share it, each with peers of its own.
 class FrameHandler final : public MessageHandler {
  public:
-  FrameHandler(PeerRoster& roster, const RunClock& clock);
+  explicit FrameHandler(PeerRoster& roster);
 
   // Before the stream threads start.
   void enable_detours() { detours_.enable(Detours::kReceiptWait); }
@@ -28,7 +27,7 @@ class FrameHandler final : public MessageHandler {
   Nanos interval() const override;
   bool fill(HostId to, Connection& connection, Occasion occasion) override;
   void handle(HostId from, std::string_view frame) override;
-  void caught_up(Nanos time) override;
+  void caught_up() override;
   void tick(Nanos now) override;
   bool is_ready_for(HostId peer) const override;
   bool may_overfill(HostId peer) const override { return detours_.has_room_for(peer); }
@@ -40,7 +39,6 @@ class FrameHandler final : public MessageHandler {
   Connection& connection_to(HostId peer);
 
   PeerRoster& roster_;
-  const RunClock& clock_;
   std::vector<std::atomic<Connection*>> connections_;  // The roster's, which takes a lock to ask.
   std::atomic<PeerPort*> port_{nullptr};
   Detours detours_;

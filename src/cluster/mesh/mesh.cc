@@ -300,7 +300,7 @@ class Mesh::State {
   std::vector<Heed> heeds;  // The thread for messages has them.
   ControlHandler messages;
   RecordHandler records;
-  FrameHandler frames{roster, clock};
+  FrameHandler frames{roster};
   StreamThread heartbeat_thread{roster, Stream::kHeartbeats, heartbeats, peers};
   StreamThread message_thread{roster, Stream::kMessages, messages, peers};
   StreamThread record_thread{roster, Stream::kRecords, records, peers};

@@ -93,7 +93,7 @@ bool StreamThread::turn(Nanos until) {
     read(link);
     again |= link.unread;
   }
-  if (!again) handler_.caught_up(now);
+  if (!again) handler_.caught_up();
   if (ticking) handler_.tick(now);
   // Writing comes last, so that what is only passing through leaves in the same turn.
   for (Link& link : links_) {

@@ -42,8 +42,8 @@ class MessageHandler {
   virtual bool may_overfill(HostId) const { return false; }
   virtual bool may_say_goodbye(HostId) const { return true; }
   virtual void heard_goodbye(HostId) {}
-  // All that had arrived by own time `time` has been handled.
-  virtual void caught_up(Nanos /*time*/) {}
+  // All that had arrived has been handled.
+  virtual void caught_up() {}
   // Once an interval, after reading what had arrived by own time `now`.
   virtual void tick(Nanos /*now*/) {}
   // An error has ended the stream thread.

@@ -6,7 +6,7 @@
 
 namespace skein {
 
-inline auto fields(AgreedStart& m) { return std::tie(m.zero, m.unix_ns, m.sync); }
+inline auto fields(AgreedStart& m) { return std::tie(m.zero, m.unix_ns); }
 inline auto fields(EpochDigest& m) { return std::tie(m.second, m.digest); }
 inline auto fields(PartBytes& m) { return std::tie(m.bytes); }
 inline auto fields(PartSaved& /*m*/) { return std::tie(); }
@@ -25,7 +25,6 @@ inline auto fields(Proposal& m) {
 }
 inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals, m.has_decided); }
 inline auto fields(Confirmation& m) { return std::tie(m.decision, m.is_stored); }
-inline auto fields(RollCallStep& m) { return std::tie(m.number); }
 
 PeerMessage to_peer_message(const AgreementMessage& message) {
   return std::visit([](const auto& each) { return PeerMessage{each}; }, message);

@@ -47,21 +47,19 @@ struct Progress {
   HostSet failing = 0;  // Lost, or about to be.
   Totals totals;        // Fresher than the checkpoint in `facts`.
   HostFacts facts;
-  Sync sync = Sync::kExact;  // While it is ready: what it asks for.
-  Stillness still;           // Empty until it drains.
+  Stillness still;  // Empty until it drains.
   Effort effort;
   bool waits = false;  // For a silent peer that it has not lost.
 };
 
 inline auto fields(Progress& m) {
-  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.sync, m.still, m.effort, m.waits);
+  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.still, m.effort, m.waits);
 }
 
 // From the first host, once all are ready. Choosing the start is that host's only special role.
 struct AgreedStart {
   Nanos zero{0};  // On the mesh's shared time scale.
   int64_t unix_ns = 0;
-  Sync sync = Sync::kExact;
 };
 
 // A digest of every epoch that starts before `second` does.
@@ -102,7 +100,7 @@ struct LoadReport {
 
 using PeerMessage =
     std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower, Round,
-                 OutputBytes, OutputSaved, OutputTaken, DiskState, LoadReport, Confirmation, RollCallStep>;
+                 OutputBytes, OutputSaved, OutputTaken, DiskState, LoadReport, Confirmation>;
 
 template <typename... Types>
 bool is_any_of(const PeerMessage& message) {

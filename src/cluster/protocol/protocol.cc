@@ -16,8 +16,8 @@ inline auto fields(HostForm& m) {
 inline auto fields(FolderRules& m) { return std::tie(m.inputs, m.ignored, m.outputs); }
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,
-                  m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.sync, m.replay,
-                  m.order, m.own_scratch, m.host_timeout, m.forms, m.no_moves);
+                  m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.replay, m.order,
+                  m.own_scratch, m.host_timeout, m.forms, m.no_moves);
 }
 inline auto fields(Counts& m) {
   return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,

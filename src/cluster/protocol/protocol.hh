@@ -85,9 +85,8 @@ struct RunPlan {
   std::string working_folder;
   std::vector<std::string> environment;  // For applications. If empty, the host's own.
   Nanos elapsed{0};                      // Since the user asked for the run.
-  Sync sync = Sync::kExact;
-  std::optional<ReplayPlan> replay;  // Only with `offline`.
-  uint64_t order = 0;                // As in RunStart.
+  std::optional<ReplayPlan> replay;      // Only with `offline`.
+  uint64_t order = 0;                    // As in RunStart.
   // If present, no other run sees what applications change in the working folder and the temporary folders.
   std::optional<FolderRules> own_scratch;
   Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.

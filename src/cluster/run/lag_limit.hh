@@ -15,27 +15,20 @@ class LagLimit {
   // Spans may overlap, as when several hosts tell of one wait. No instant counts twice.
   void excuse(RunTime from, RunTime until) {
     if (until <= until_) return;
-    if (from > until_) since_ = from;
     excused_ += until - std::max(from, until_);
-    longest_ = std::max(longest_, until - since_);
     until_ = until;
   }
 
   // Call it often. A stall may have ended since `now` was read.
   void note_progress(RunTime now, RunTime progress) {
     excused_ = std::clamp(std::max(now, until_) - progress, Nanos{0}, excused_);
-    longest_ = std::min(longest_, excused_);
   }
 
-  // A backlog that has piled up in a standstill gets as long again to be sent and to enter.
-  Nanos limit(bool has_backlogs) const {
-    return kUnexcused + excused_ + (has_backlogs ? longest_ : Nanos{0});
-  }
+  Nanos limit() const { return kUnexcused + excused_; }
 
  private:
-  RunTime since_{}, until_{};  // Of the latest standstill.
+  RunTime until_{};  // The end of the latest standstill.
   Nanos excused_{};
-  Nanos longest_{};  // Of the standstills that are still excused.
 };
 
 }  // namespace skein

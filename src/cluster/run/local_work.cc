@@ -39,9 +39,8 @@ bool LocalWork::keep_records(RunTime end) {
   return recorded;
 }
 
-// In loose order a host does not wait for a moved plane's queues.
 std::optional<MoveRequest> LocalWork::better_placement(std::span<const Progress> hosts) {
-  if (plan_.no_moves || !layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
+  if (plan_.no_moves || !layout_->placement.cutter) return std::nullopt;
   if (!balance_) {
     balance_.emplace(plan_, *layout_,
                      Circumstances{plan_.offline || layout_->placement.front, is_light(layout_->demand),

@@ -88,7 +88,7 @@ void Peers::take(HostId from, PeerMessage message) {
     powers_[index_of(from)] = *power;
     return changed_.notify_all();
   }
-  if (is_any_of<AgreedStart, Stop, Round, Confirmation, RollCallStep, LoadReport>(message)) wake();
+  if (is_any_of<AgreedStart, Stop, Round, Confirmation, LoadReport>(message)) wake();
   news_.messages.push_back({from, std::move(message)});
 }
 

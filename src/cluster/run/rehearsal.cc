@@ -93,7 +93,7 @@ void Rehearsal::start() {
   cpu_before_ = meter_.read({}).cpu;
   worked_before_ = working_time(cores_);
   stolen_before_ = stolen_time(cores_);
-  engine_->start(nullptr, Sync::kExact, mesh_->frame_tasks());
+  engine_->start(nullptr, mesh_->frame_tasks());
   if (starts.size() > 1) mesh_->start(engine_->peer_port());
 }
 

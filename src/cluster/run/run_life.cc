@@ -84,7 +84,6 @@ void RunLife::wait_for_start() {
   if (state_ == RunState::kPreparing) {
     state_ = own.state = RunState::kReady;
     waiting_since_ = now_;
-    own.sync = rules_.sync;
     transport_.broadcast(own);
   }
   if (!start_) {
@@ -105,10 +104,8 @@ void RunLife::wait_for_start() {
     start_ = soonest;
     start_->zero += wait;
     start_->unix_ns += wait.count();
-    start_->sync = std::ranges::max(hosts_, {}, &Progress::sync).sync;
     transport_.broadcast(*start_);
   }
-  if (start_->sync == Sync::kLoose) changes_.call_roll_first();
   work_.begin(*start_);
   enter(RunState::kRunning);
 }
@@ -169,12 +166,11 @@ void RunLife::check_own_health() {
   const RunTime progress = work_.progress();
   const RunTime peers_progress = rules_.offline ? kNever : transport_.peers_progress();
   lag_limit_.note_progress(awake, std::min(progress, peers_progress));
-  const Nanos limit = lag_limit_.limit(start_->sync == Sync::kLoose);
+  const Nanos limit = lag_limit_.limit();
   if (progress < end_ && awake - progress > limit) {
     stops_.push_back(
         {Stop::Reason::kBehind, progress, fmt::format("{} fell 5 s behind", name_of(rules_.self))});
   } else if (progress < end_ && awake - limit > peers_progress) {
-    // In loose order a host keeps time however late its peers' packets come.
     stops_.push_back(
         {Stop::Reason::kBehind, progress,
          fmt::format("packets from other hosts reached {} over 5 s late", name_of(rules_.self))});

@@ -20,8 +20,7 @@ struct RunRules {
   Nanos duration{};
   bool offline = false;
   bool stop_on_host_loss = false;
-  bool is_replay = false;    // It takes no changes.
-  Sync sync = Sync::kExact;  // What this host asks for. The run is loose if any host asks for that.
+  bool is_replay = false;  // It takes no changes.
   HostTimeout timeout;
   std::set<std::string> ending_apps;  // If there are any, the run ends once they all have.
   // Run time 0 must be `start_offset` past a multiple of `start_period` in Unix time.
@@ -65,7 +64,6 @@ class RunLife {
   void hear(HostId /*from*/, const Stop& stop) { stops_.push_back(stop); }
   void hear(HostId from, const Round& round) { changes_.hear(from, round); }
   void hear(HostId from, const Confirmation& confirmation) { changes_.hear(from, confirmation); }
-  void hear(HostId from, const RollCallStep& step) { changes_.hear(from, step); }
   void hear(HostId from, const LoadReport& report) { work_.take_loads(from, report); }
   void wait_for_start();
   void agree_on_changes();

@@ -88,8 +88,6 @@ RunRules LocalWork::prepare() {
           .offline = plan_.offline,
           .stop_on_host_loss = scenario.stop_on_host_loss,
           .is_replay = plan_.replay && !starts_controller(plan_, scenario),
-          .sync = plan_.offline || plan_.hosts.size() == 1 || layout_->placement.front ? Sync::kExact
-                                                                                       : plan_.sync,
           .timeout = {plan_.host_timeout},
           .ending_apps = std::move(ending_apps),
           .start_period = scenario.handover.wall_clock ? scenario.handover.slot : 1ns,
@@ -182,14 +180,13 @@ void LocalWork::begin(const AgreedStart& start) {
   mesh.set_zero(start.zero);
   meter_.mark_start(start.zero - mesh.shared_time());
   header_.start_unix_ns = start.unix_ns;
-  header_.sync = start.sync;
   part_.open(header_, host_.cluster, host_.credentials);
   if (header_.background.has_slack() && header_.background.cuts.empty())
     part_.append_durably(AppliedChange{EpochId{0}, table_text_of({RunTime{}, header_.host_of_satellite})});
   if (layout_->end < RunTime{header_.duration}) record(Stop{Stop::Reason::kAsked, layout_->end});
   record_usage();
   const bool has_peers = plan_.hosts.size() > 1;
-  shard_->start(start.unix_ns, start.sync, mesh.frame_tasks());
+  shard_->start(start.unix_ns, mesh.frame_tasks());
   if (has_peers) mesh.start(shard_->engine().peer_port());
 }
 

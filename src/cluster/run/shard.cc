@@ -159,7 +159,7 @@ Shard::~Shard() {
   guarded([this] { finish(); });
 }
 
-void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> network) {
+void Shard::start(int64_t agreed_unix_ns, std::span<Task* const> network) {
   std::vector<Task*> tasks = edge_ ? edge_->tasks() : std::vector<Task*>{};
   if (layout_.placement.front) {
     engine_.run_ahead({network.begin(), network.end()});
@@ -171,7 +171,7 @@ void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> netw
     edge = &*replay_edge_;
     replay_edge_->add_tasks_to(tasks);
   }
-  engine_.start(edge, sync, std::move(tasks));
+  engine_.start(edge, std::move(tasks));
   if (!edge_) return;
   edge_->start(agreed_unix_ns);
   const std::lock_guard lock(guests_mutex_);

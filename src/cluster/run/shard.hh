@@ -55,7 +55,7 @@ class Shard {
 
   Engine& engine() { return engine_; }
 
-  void start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> network);
+  void start(int64_t agreed_unix_ns, std::span<Task* const> network);
   // The clock's reading; offline, how far the engine has got.
   RunTime now() const;
 

@@ -107,7 +107,6 @@ Totals Accounts::totals() const {
   Totals totals;
   totals.releases.max_late = max_late_;
   totals.releases.late = late_releases_;
-  totals.real_slipped = slipped_;
   totals.real_late_at_endpoints = late_at_endpoints_;
   totals.real_late_in_bursts = late_in_bursts_;
   totals.real_late_drops = late_drops_;
@@ -129,7 +128,6 @@ void Accounts::close(const Ending& ending) noexcept {
   if (!ending.is_late()) return;
   ++late_;
   if (ending.fate != Fate::kDelivered) ++late_drops_;
-  if (ending.slip > Nanos{0}) ++slipped_;
 }
 
 void Accounts::count_release(Nanos lateness) noexcept {

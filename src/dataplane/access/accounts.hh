@@ -73,7 +73,7 @@ class Accounts {
   alignas(64) std::atomic<uint64_t> offered_{0};
   alignas(64) std::atomic<uint64_t> delivered_{0};
   std::atomic<uint64_t> queue_full_{0}, no_link_{0}, host_lost_{0}, emulator_drops_{0};
-  std::atomic<uint64_t> late_releases_{0}, late_{0}, late_drops_{0}, slipped_{0};
+  std::atomic<uint64_t> late_releases_{0}, late_{0}, late_drops_{0};
   std::atomic<uint64_t> late_at_endpoints_{0}, late_in_bursts_{0};
   alignas(64) std::atomic<Nanos> max_late_{Nanos{0}};
 };

@@ -45,7 +45,6 @@ RealHandle Admission::admit_answer(const RealPacket& expired, RunTime answered) 
   answer->node = expired.node;
   answer->time = answered;
   // Its time comes from the expired packet's, and from the clock that stamped that.
-  answer->slip = expired.slip;
   answer->entered_on = expired.entered_on;
   if (answer->entry.to != kNoNode) return answer;
   accounts_.drop(*answer, Fate::kNoLink, Detail::kNoRoute);

@@ -85,7 +85,6 @@ RunTime Receiver::receive(RunTime now) {
   return reader_.watermark();
 }
 
-// In loose order a packet waits only for the hosts on its way, so most may have been delivered already.
 bool Receiver::is_far_ahead() const {
   return read_ahead_ >= kMostReadAhead && !links_.has_buffers_to_spare();
 }

@@ -101,7 +101,6 @@ void CellKeeper::take_down(std::span<TimedPacket> packets) {
   }
 }
 
-// In loose order it may have slipped, and then it reaches its link that much later.
 void CellKeeper::take(RealHandle packet) {
   const bool is_up = std::exchange(packet->for_cell, ForCell::kNo) == ForCell::kUp;
   packet->reached = packet->time - plan_.lag(is_up ? Direction::kUp : Direction::kDown);

@@ -92,7 +92,6 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
 
 void Downlinks::take_handoffs(const Epoch& epoch) {
   awaits_handoffs_ = false;
-  late_queues_ = transit_.late();
   Transit::Queues queues = dealer_.take(epoch, dispatcher_.worker());
   stale_.clear();
   for (const QueueState& state : queues) stale_.append() = state.number;
@@ -261,7 +260,7 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
   if (window_start < epoch.slot->start + handoff_time_ && epoch.slot->number > 0) [[unlikely]] {
     packets = hold_for_new_links(packets, epoch, window_start);
   } else {
-    if (awaits_handoffs_ || transit_.late() != late_queues_) [[unlikely]]
+    if (awaits_handoffs_) [[unlikely]]
       take_handoffs(epoch);
     if (!held_windows_.empty()) [[unlikely]]
       book_held(epoch);

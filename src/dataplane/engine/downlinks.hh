@@ -85,7 +85,6 @@ class Downlinks {
   std::vector<HeldWindow> held_windows_;
   std::vector<Transit::Queues> outgoing_;  // For each host.
   bool awaits_handoffs_ = false;           // Those of this slot.
-  uint64_t late_queues_ = 0;               // Transit::late(), when it last took any.
 };
 
 }  // namespace skein

@@ -48,8 +48,8 @@ struct Engine::Parts {
           scheduler({all.setup.threads, all.setup.clock, all.worker_tasks, all.tasks_done, number}, *this) {}
 
     RunTime low_watermark(RunTime now) override {
-      if (!parts.setup.is_offline() && parts.setup.fence.is_open(now) && parts.carries_frames)
-        parts.border->wait_no_longer(now);
+      // A look at the fence is a sign of life, so a wait for a peer is no stall of this host's.
+      if (!parts.setup.is_offline()) parts.setup.fence.is_open(now);
       if (!parts.lead) return parts.watermarks.low_watermark();
       if (parts.setup.fence.is_closed()) return RunTime{};
       return std::min(parts.watermarks.low_watermark(), parts.lead->feed.horizon());
@@ -219,7 +219,6 @@ struct Engine::Parts {
   std::vector<Task*> workers_tasks, fronts_tasks;
   size_t seconds_taken = 0;
   std::vector<NodeTotals> nodes_taken = std::vector<NodeTotals>(setup.network.routers());
-  bool carries_frames = false;  // One of the tasks does.
   std::atomic<bool> finishing{false};
   std::vector<std::jthread> threads;
 };
@@ -267,12 +266,10 @@ bool Engine::is_ahead() const {
          std::ranges::any_of(parts_->worker_tasks, &Task::is_broken);
 }
 
-void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
+void Engine::start(EdgePort* edge, std::vector<Task*> tasks) {
   Parts& parts = *parts_;
   if (!parts.lead) {
-    parts.exchange.sync = sync;
     parts.real_exits.connect(edge);
-    parts.carries_frames = parts.border && !tasks.empty();
     return parts.launch_workers(std::move(tasks));
   }
   run_ahead();

@@ -40,7 +40,7 @@ class Engine {
   bool is_ahead() const;
   // Workers wait for run time 0. `edge` may be null if there is no real packet. The threads also run
   // `tasks`, until finish().
-  void start(EdgePort* edge, Sync sync = Sync::kExact, std::vector<Task*> tasks = {});
+  void start(EdgePort* edge, std::vector<Task*> tasks = {});
   // Offers no synthetic packet more than 2 ms after `time`. A lead adds to that. Without this call they stop
   // at the scenario's duration.
   void stop_traffic(RunTime time);

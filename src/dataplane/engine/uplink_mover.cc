@@ -10,7 +10,9 @@ bool UplinkMover::prepare(const Epoch& epoch, const Block& block, BusyUplinks& u
   if (ready_until_.load() > block.start) return true;
   if (sent_until_ < epoch.end) send(epoch, uplinks);
   const Slot& slot = *epoch.slot;
-  if (block.start == slot.start && slot.number > 0 && must_wait(block)) return false;
+  if (block.start == slot.start && slot.number > 0 &&
+      !transit_.has_come(peers_ & ~duties_.resting(), Cargo::kUplinks, block.start))
+    return false;
   for (QueueState& state : transit_.take(Cargo::kUplinks, index_of(epoch.id)))
     uplinks.take(slot, state.number, state.epoch,
                  {state.queue, std::move(state.cut), false, std::move(state.bytes)});
@@ -34,12 +36,6 @@ void UplinkMover::send(const Epoch& epoch, BusyUplinks& uplinks) {
   if (epoch.start != epoch.slot->start || epoch.slot->number == 0) return;
   transit_.send(std::move(outgoing));
   transit_.close(peers_, Cargo::kUplinks, epoch.end);
-}
-
-bool UplinkMover::must_wait(const Block& block) const {
-  if (transit_.has_come(peers_ & ~duties_.resting(), Cargo::kUplinks, block.start)) return false;
-  return exchange_.sync == Sync::kExact ||
-         watermarks_.progress.least() < block.start - (block.end - block.start) / 2;
 }
 
 void UplinkMover::finish() {

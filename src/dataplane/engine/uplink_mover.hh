@@ -16,17 +16,12 @@ namespace skein {
 // host sends its busy uplinks to their next hosts, and waits for theirs before it draws on. Births are drawn
 // a block or two ahead, which hides the trip. The uplinks of a host that is lost start empty.
 //
-// In loose order it waits only until the workers are half a block from the slot. An uplink that comes after
-// that counts as out of order, and holds up only the packets that are drawn from then on.
-//
 // Any thread may call it.
 class UplinkMover {
  public:
   UplinkMover(const EngineSetup& setup, const Exchange& exchange, Watermarks& watermarks, Transit& transit)
       : hosts_(setup.placement.hosts),
         peers_(first_hosts(hosts_) & ~only(setup.host)),
-        exchange_(exchange),
-        watermarks_(watermarks),
         transit_(transit),
         holding_(watermarks.holding[setup.threads.slabs()]),
         duties_(hosts_, exchange, watermarks) {}
@@ -38,12 +33,9 @@ class UplinkMover {
 
  private:
   void send(const Epoch& epoch, BusyUplinks& uplinks);
-  bool must_wait(const Block& block) const;
 
   unsigned hosts_;
   HostSet peers_;
-  const Exchange& exchange_;
-  Watermarks& watermarks_;
   Transit& transit_;
   Mark& holding_;
   std::mutex mutex_;

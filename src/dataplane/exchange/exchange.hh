@@ -69,12 +69,8 @@ class Exchange {
   void take_down(HostId host, RunTime time);
   bool is_going_down(HostId host) const { return has(down_, host); }
   HostId keeper_of(uint32_t cell, RunTime time, HostSet also_down = 0) const;
-  // In loose order, these peers have not taken their frames for so long that many packets wait.
-  void set_choked(HostSet peers) { choked_.store(peers, std::memory_order_relaxed); }
-  bool is_choked(HostId peer) const { return has(choked_, peer); }
 
   const CellPlan cells;
-  Sync sync = Sync::kExact;  // Set before any thread starts.
   ParcelPool<TimedPacket> packet_parcels;
   ParcelPool<ShortCrossing> short_parcels;
   ParcelPool<Crossing> crossing_parcels;
@@ -88,7 +84,7 @@ class Exchange {
   std::deque<WorkerQueues> worker_queues_;
   std::deque<HostQueues> synthetic_to_;
   std::deque<RealQueue> real_to_;
-  std::atomic<HostSet> lost_{0}, choked_{0}, down_{0};
+  std::atomic<HostSet> lost_{0}, down_{0};
   std::array<RunTime, kMaxHosts> down_from_{};  // Each is set once, before its host is added to `down_`.
 };
 

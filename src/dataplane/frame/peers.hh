@@ -26,9 +26,8 @@ class PeerPort {
   // False if the frame is malformed: cut that peer.
   virtual bool receive(HostId from, std::string_view frame) = 0;
 
-  // Call it after receiving: only then do the frames' watermarks count. The caller has received every frame
-  // that had reached it by `time`.
-  virtual void caught_up(RunTime time) = 0;
+  // Call it after receiving: only then do the frames' watermarks count.
+  virtual void caught_up() = 0;
 
   // These four are for any thread, and cost a few loads. Most frames fall due as the progress moves.
   virtual RunTime progress() const noexcept = 0;

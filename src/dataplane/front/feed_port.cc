@@ -165,8 +165,8 @@ bool FeedPort::read_progress(RunTime time, std::string_view sightings) {
 }
 
 // In place of a lost host, the front reads blank pages, and the others follow their clocks.
-void FeedPort::caught_up(RunTime time) {
-  background_.caught_up(time);
+void FeedPort::caught_up() {
+  background_.caught_up();
   Feed& feed = lead_.feed;
   for (HostSet left = lost_; left != 0; left &= left - 1) {
     const HostId host = lowest_of(left);

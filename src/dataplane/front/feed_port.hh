@@ -19,7 +19,7 @@ class FeedPort final : public PeerPort {
 
   void collect(HostId to, std::string& frame) override;
   bool receive(HostId from, std::string_view frame) override;
-  void caught_up(RunTime time) override;
+  void caught_up() override;
   RunTime progress() const noexcept override { return background_.progress(); }
   bool is_held_up() const noexcept override { return background_.is_held_up(); }
   bool may_need(HostSet peers) const noexcept override;

@@ -26,7 +26,6 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .propagation = packet.propagation,
           .wait = packet.time - packet.entry.sent - packet.propagation,
           .jitter = packet.jitter,
-          .slip = packet.slip,
           .bucket_to = packet.bucket_to,
           .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0},
           .drop_rule = packet.bucket_to == kNoNode ? DropRule::kNone : packet.drop_rule,

@@ -32,7 +32,6 @@ struct alignas(64) RealPacket {
   uint8_t is_marked = 0;       // With ECN, by a queue that may not have had its payload.
   Nanos jitter{0};             // What access_jitter has added so far.
   RunTime traced_arrival{};    // If a trace gives its delay: it reaches its destination no sooner.
-  Nanos slip{0};               // How far loose order has put it back.
   NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket drops it,
   DropRule drop_rule = DropRule::kNoRoom;  // and only then does this count.
   bool is_in_loop = false;                 // Set as its TTL runs out.

@@ -36,9 +36,9 @@ class Border final : public PeerPort {
     return intake_.receive(from, frame, lock);
   }
 
-  void caught_up(RunTime time) override {
+  void caught_up() override {
     const std::lock_guard lock{mutex_};
-    intake_.caught_up(time);
+    intake_.caught_up();
     output_.keep_up();
   }
 
@@ -62,16 +62,6 @@ class Border final : public PeerPort {
     transit_.lose(peer);
     intake_.lose(peer);
     output_.lose(peer);
-  }
-
-  // Calls caught_up() for a worker that waits, in loose order. The network's own call may be held up with its
-  // thread, and then it is better that a few packets slip than that every worker is late.
-  void wait_no_longer(RunTime now) {
-    if (exchange_.sync != Sync::kLoose || now < next_look_.load(std::memory_order_relaxed) ||
-        watermarks_.peers.get() > now - PeerIntake::kPatience)
-      return;
-    next_look_.store(now + std::chrono::microseconds{25}, std::memory_order_relaxed);
-    if (const std::unique_lock lock{mutex_, std::try_to_lock}) intake_.caught_up(now);
   }
 
   // For a packet that has come to its destination's host in a satellite's queue. False if that is not here.
@@ -101,8 +91,8 @@ class Border final : public PeerPort {
   Exchange& exchange_;
   const Watermarks& watermarks_;
   Transit& transit_;
-  alignas(64) std::atomic<RunTime> next_look_{};
-  std::array<std::mutex, kMaxHosts> receiving_;  // A frame is taken whole before its peer is lost.
+  alignas(
+      64) std::array<std::mutex, kMaxHosts> receiving_;  // A frame is taken whole before its peer is lost.
   BriefMutex mutex_;  // For what peers share. Packets are encoded and decoded without it.
   Payloads payloads_;
   PeerIntake intake_;

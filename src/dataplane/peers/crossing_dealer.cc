@@ -45,16 +45,17 @@ const CrossingDealer::ShareTable& CrossingDealer::table_for(const Slot& slot) {
   return table;
 }
 
-template <typename ShareOf>
-void CrossingDealer::post(PackedCrossings& packets, std::span<const Run> runs, ShareOf&& share_of) {
+void CrossingDealer::deal(PackedCrossings packets, const Slot& slot) {
+  const uint8_t* const share_of = table_for(slot).share_of.data();
+  const std::span<const Run> runs = packets.runs();
   std::array<uint32_t, kMostShares> all_places{};
   const std::span places = std::span{all_places}.first(2 * to_worker_.size());
-  for (const Run& run : runs) ++places[share_of(run)];
+  for (const Run& run : runs) ++places[share_of[run.entry_point]];
   uint32_t before = 0;
   for (uint32_t& place : places) before += std::exchange(place, before);
   const auto deal = std::make_shared<CrossingShare::Deal>();
   deal->runs.resize(runs.size());
-  for (const Run& run : runs) deal->runs[places[share_of(run)]++] = run;
+  for (const Run& run : runs) deal->runs[places[share_of[run.entry_point]]++] = run;
   deal->packets = std::move(packets);
 
   for (size_t share = 0, first = 0; share < places.size(); first = places[share++]) {
@@ -64,36 +65,6 @@ void CrossingDealer::post(PackedCrossings& packets, std::span<const Run> runs, S
         share % 2 != 0};
   }
   for (Outbox<CrossingShare>& outbox : to_worker_) outbox.post();
-}
-
-void CrossingDealer::deal(PackedCrossings packets, const Slot& slot) {
-  const uint8_t* const share_of = table_for(slot).share_of.data();
-  post(packets, packets.runs(), [=](const Run& run) { return share_of[run.entry_point]; });
-}
-
-// Each packet is a run.
-void CrossingDealer::deal_by_routes(PackedCrossings packets, const Slot& slot) {
-  const Network& network = setup_.network;
-  const PackedCrossings::Reader read = packets.reader();
-  std::vector<Run> runs;
-  std::vector<uint8_t> shares;
-  for (const Run& run : packets.runs()) {
-    for (uint16_t at = run.first; at < run.end; ++at) {
-      runs.push_back({run.entry_point, at, static_cast<uint16_t>(at + 1)});
-      if (enters_cell(network, run.entry_point)) {
-        shares.push_back(share_at(slot, run.entry_point));
-        continue;
-      }
-      const uint32_t column = slot.column_of[index_of(setup_.demand.flow(read.flow(at)).to)];
-      const Course course{router_at(network, run.entry_point), column, read.hops(at)};
-      const NodeId satellite = owner_of(network, slot, course.node(), column, [&] {
-        return synthetic_split_key(setup_.demand.connections(), read.flow(at), read.time(at) - read.age(at),
-                                   course, network.satellites());
-      });
-      shares.push_back(share_number(satellite == kNoNode ? 0 : slot.worker_of[index_of(satellite)], false));
-    }
-  }
-  post(packets, runs, [&](const Run& run) { return shares[run.first]; });
 }
 
 }  // namespace skein

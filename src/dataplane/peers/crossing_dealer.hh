@@ -15,8 +15,6 @@ class CrossingDealer {
 
   // `slot` is that of the earliest packet.
   void deal(PackedCrossings packets, const Slot& slot);
-  // For packets that may have slipped into this slot, and so name antennas of an earlier one.
-  void deal_by_routes(PackedCrossings packets, const Slot& slot);
 
  private:
   using Run = PackedCrossings::Run;
@@ -29,8 +27,6 @@ class CrossingDealer {
 
   uint8_t share_at(const Slot& slot, uint32_t entry_point) const;
   const ShareTable& table_for(const Slot& slot);
-  template <typename ShareOf>
-  void post(PackedCrossings& packets, std::span<const Run> runs, ShareOf&& share_of);
 
   const EngineSetup& setup_;
   const CellPlan& cells_;

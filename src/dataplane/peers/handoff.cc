@@ -20,7 +20,7 @@ Transit::Queues HandoffDealer::take(const Epoch& epoch, unsigned worker) {
     }
   };
   const std::lock_guard lock{mutex_};
-  // One that came late may have been dealt as the last slot ended, and slabs have since been cut again.
+  // If a worker left its share of the last slot's, slabs have since been cut again.
   if (std::exchange(dealt_in_, slot.number) != slot.number) {
     for (Transit::Queues& left : dealt_) deal(std::exchange(left, {}));
   }

@@ -20,8 +20,7 @@ class HandoffDealer {
   HandoffDealer(Transit& transit, HostId host, unsigned workers)
       : transit_(transit), host_(host), dealt_(workers) {}
 
-  // A worker's share of those that have come for this epoch's slot. In loose order there may be some for
-  // earlier slots too, if their links still last.
+  // A worker's share of those that have come for this epoch's slot.
   Transit::Queues take(const Epoch& epoch, unsigned worker);
 
  private:

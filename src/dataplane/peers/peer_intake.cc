@@ -1,15 +1,11 @@
 #include "dataplane/peers/peer_intake.hh"
 
-#include "base/host_timeout.hh"
 #include "dataplane/frame/entry_point.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
 namespace {
-
-// A host that is behind gives up on its peers only this far past where it has got to.
-constexpr Nanos kGivingUpStride = std::chrono::milliseconds{2};
 
 bool follows(const FrameMarks& marks, const FrameMarks& last) {
   return marks.watermark >= last.watermark && marks.at_gateways >= last.at_gateways &&
@@ -52,24 +48,21 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
 bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock) {
   if (exchange_.is_lost(from)) return true;
   Peer& peer = peers_[index_of(from)];
-  Entering batch;
-  const std::optional<FrameMarks> marks = open_frame(frame, batch.packets);
-  const std::optional<FrameMarks> earliest = marks ? check_crossings(batch.packets) : std::nullopt;
+  PackedCrossings batch;
+  const std::optional<FrameMarks> marks = open_frame(frame, batch);
+  const std::optional<FrameMarks> earliest = marks ? check_crossings(batch) : std::nullopt;
   Transit::Queues queues;
   if (!earliest || !take_queues(frame, setup_.network, queues)) return false;
   if (!transit_.receive(setup_.network, from, std::move(queues), marks->shipped)) return false;
   lock.lock();
   if (!follows(*marks, peer.latest) || earliest->at_gateways < peer.excused_until) return false;
   count_frame(*marks, PeerLookahead::kLongest + slack_, peer.inflow);
-  const bool is_exact = exchange_.sync == Sync::kExact;
-  if (is_exact &&
-      (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))
+  if (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways)
     return false;
 
-  peer.synthetic_received += batch.packets.size();
-  if (batch.packets.size() != 0) {
-    slip(peer, batch);
-    const RunTime first = batch.packets.earliest();
+  peer.synthetic_received += batch.size();
+  if (batch.size() != 0) {
+    const RunTime first = batch.earliest();
     if (!try_to_deal(batch)) held_.emplace(first, std::move(batch));
   }
   while (!frame.empty()) {
@@ -78,16 +71,6 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   peer.latest = *marks;
   let_in(from);
   return true;
-}
-
-// A loose peer breaks its own watermark when a packet slips into a slot that routes it onward.
-RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
-  const RunTime enters = peer.slip.entry_time(std::max(time, peer.marks.at_gateways));
-  if (enters != time) [[unlikely]] {
-    slipped_.store(slipped_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-    if (enters - time > longest_slip_.load(std::memory_order_relaxed)) longest_slip_ = enters - time;
-  }
-  return enters;
 }
 
 // When the first of them reach satellites and gateways. Empty if any is malformed.
@@ -110,20 +93,10 @@ std::optional<FrameMarks> PeerIntake::check_crossings(const PackedCrossings& pac
   return is_sound ? std::optional{earliest} : std::nullopt;
 }
 
-// If the earliest packet is on time, so are the others.
-void PeerIntake::slip(const Peer& peer, Entering& batch) {
-  const RunTime first = batch.packets.earliest();
-  if (first >= peer.marks.at_gateways && peer.slip.entry_time(first) == first) return;
-  std::vector<Crossing> crossings = batch.packets.unpack();
-  for (Crossing& crossing : crossings) crossing.time = entry_time(peer, crossing.time);
-  batch = {PackedCrossings{crossings}, true};
-}
-
-bool PeerIntake::try_to_deal(Entering& batch) {
-  const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
+bool PeerIntake::try_to_deal(PackedCrossings& batch) {
+  const Slot* const slot = ingress_.slot_at(batch.earliest());
   if (slot == nullptr) return false;
-  batch.has_slipped ? dealer_.deal_by_routes(std::move(batch.packets), *slot)
-                    : dealer_.deal(std::move(batch.packets), *slot);
+  dealer_.deal(std::move(batch), *slot);
   return true;
 }
 
@@ -134,8 +107,7 @@ bool PeerIntake::take_real(Peer& peer, std::string_view& frame) {
   const std::optional<Bound> bound = skein::take_real(frame, setup_.network, decoded);
   if (!bound) return false;
   const bool is_sound = *bound == Bound::kForRouter
-                            ? exchange_.sync == Sync::kLoose ||
-                                  decoded.time >= peer.latest.at(!setup_.network.is_satellite(decoded.node))
+                            ? decoded.time >= peer.latest.at(!setup_.network.is_satellite(decoded.node))
                             : setup_.home_of(decoded) == setup_.host;
   if (!is_sound || index_of(decoded.detached_by.value_or(HostId{})) >= peers_.size()) return false;
 
@@ -170,8 +142,6 @@ void PeerIntake::let_in(HostId from) {
     } else if (bound == Bound::kForEndpoint) {
       real_exits_.edge().arrive(std::move(packet));
     } else {
-      const RunTime enters = entry_time(peer, packet->time);
-      packet->slip += enters - std::exchange(packet->time, enters);
       packet->for_cell == ForCell::kNo ? ingress_.route(std::move(packet))
                                        : real_exits_.post_to_keeper(std::move(packet));
     }
@@ -184,30 +154,13 @@ void PeerIntake::let_in(HostId from) {
   is_least_stale_ = true;
 }
 
-// A choked peer is waited for again, unless it is so little behind that the default timeout would keep it.
-// Its backlog would otherwise fill the memory, and then swamp it.
-void PeerIntake::caught_up(RunTime time) {
-  constexpr Nanos kLeadOverChoked = HostTimeout{}.reported_within();
-  if (exchange_.sync == Sync::kLoose && (setup_.is_offline() || !setup_.clock->is_skipping())) {
-    const RunTime limit = std::min(time - kPatience, watermarks_.progress.least() + kGivingUpStride);
-    for (size_t host = 0; host < peers_.size(); ++host) {
-      const RunTime watermark = peers_[host].marks.watermark;
-      const bool is_awaited =
-          exchange_.is_choked(static_cast<HostId>(host)) && watermark < limit - kLeadOverChoked;
-      if (!is_awaited) peers_[host].slip.give_up_until(limit, watermark);
-    }
-    is_least_stale_ = true;
-  }
-  publish();
-}
-
 void PeerIntake::lose(HostId peer) {
   Peer& lost = peers_[index_of(peer)];
   for (auto& [packet, bound] : std::exchange(lost.waiting, {}))
     real_exits_.edge().drop(std::move(packet), Fate::kHostLost, Detail::kNone);
   lost.latest = {kNever, kNever};
   let_in(peer);
-  publish();
+  caught_up();
 }
 
 // Returns a time before all that are left.
@@ -239,16 +192,15 @@ void PeerIntake::find_least_marks() {
   HostId hindmost{};
   for (size_t host = 0; host < peers_.size(); ++host) {
     const Peer& peer = peers_[host];
-    const RunTime peers_own = peer.slip.entry_time(std::max(peer.marks.watermark, peer.excused_until));
+    const RunTime peers_own = std::max(peer.marks.watermark, peer.excused_until);
     if (peers_own < watermark) watermark = peers_own, hindmost = static_cast<HostId>(host);
-    at_gateways =
-        std::min(at_gateways, peer.slip.entry_time(std::max(peer.marks.at_gateways, peer.excused_until)));
+    at_gateways = std::min(at_gateways, std::max(peer.marks.at_gateways, peer.excused_until));
   }
   least_ = {.watermark = watermark, .at_gateways = at_gateways};
   watermarks_.hindmost_peer.store(hindmost, std::memory_order_relaxed);
 }
 
-void PeerIntake::publish() {
+void PeerIntake::caught_up() {
   for (const HostId peer : hosts_in(unsettled_)) let_in(peer);
   const RunTime earliest_held = route_held();
   excuse_resting();
@@ -275,8 +227,6 @@ void PeerIntake::add_counts(Totals& totals) const {
   }
   totals.real.queue_full += real_without_room_;
   totals.emulator_drops += real_without_room_;
-  totals.releases.out_of_order += slipped_;
-  totals.releases.max_late = std::max(totals.releases.max_late, longest_slip_.load());
 }
 
 }  // namespace skein

@@ -11,27 +11,22 @@
 #include "dataplane/peers/crossing_dealer.hh"
 #include "dataplane/peers/duties.hh"
 #include "dataplane/peers/payloads.hh"
-#include "dataplane/peers/slip.hh"
 #include "dataplane/peers/transit.hh"
 #include "model/placement/effort.hh"
 
 namespace skein {
 
-// Hands other hosts' packets to this host's workers and edge, and turns their watermarks into one. Loose
-// order for packets begins and ends here: the workers only ever see exact order. For one thread at a time,
-// except where noted.
+// Hands other hosts' packets to this host's workers and edge, and turns their watermarks into one. For one
+// thread at a time, except where noted.
 class PeerIntake {
  public:
-  // In loose order, how long a window waits for another host. The rest of kLateAfter is for running it.
-  static constexpr Nanos kPatience = std::chrono::microseconds{300};
-
   PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
              Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit);
 
   // These two are PeerPort's. `lock` is not held. It keeps other threads out, and is taken only for what
   // peers share, so one peer's synthetic packets are checked beside another's.
   bool receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock);
-  void caught_up(RunTime time);
+  void caught_up();
 
   // Waits for this peer no more. Call once Exchange::is_lost.
   void lose(HostId peer);
@@ -45,7 +40,6 @@ class PeerIntake {
  private:
   struct Peer {
     FrameMarks marks{Watermarks::kFirst};
-    Slip slip;
     // Real packets behind one whose payload has not come, and the marks that hold once they are all in.
     std::deque<std::pair<RealHandle, Bound>> waiting;
     FrameMarks latest = marks;
@@ -54,22 +48,14 @@ class PeerIntake {
     std::atomic<uint64_t> synthetic_received{0}, real_received{0};
   };
 
-  struct Entering {
-    PackedCrossings packets;
-    bool has_slipped = false;
-  };
-
   std::optional<FrameMarks> check_crossings(const PackedCrossings& packets) const;
-  void slip(const Peer& peer, Entering& batch);
   bool take_real(Peer& peer, std::string_view& frame);
   void forget_payload(const RealPacket& dropped);
   void let_in(HostId from);
-  RunTime entry_time(const Peer& peer, RunTime time);
-  bool try_to_deal(Entering& batch);
+  bool try_to_deal(PackedCrossings& batch);
   RunTime route_held();
   void excuse_resting();
   void find_least_marks();
-  void publish();
 
   const EngineSetup& setup_;
   const Nanos slack_;
@@ -89,9 +75,8 @@ class PeerIntake {
   bool is_least_stale_ = false;
   CrossingDealer dealer_;
   // Until the slot of their earliest packet is in sight. A host that is behind holds millions of packets.
-  std::multimap<RunTime, Entering> held_;
-  std::atomic<uint64_t> real_without_room_{0}, slipped_{0};
-  std::atomic<Nanos> longest_slip_{Nanos{0}};
+  std::multimap<RunTime, PackedCrossings> held_;
+  std::atomic<uint64_t> real_without_room_{0};
 };
 
 }  // namespace skein

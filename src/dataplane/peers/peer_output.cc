@@ -7,8 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// In loose order whatever comes late has slipped, so packets do not wait long for their frame.
-constexpr Nanos kLooseStep = 1ms;
+// An empty host tells of its edge's progress this often.
+constexpr Nanos kRestingStep = 1ms;
 
 // From an endpoint's last router, at least.
 Nanos last_link(const Endpoint& endpoint) {
@@ -54,25 +54,18 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   const RunTime progress = watermarks_.posted.least();
   const Watermarks::FromEdge& edge = watermarks_.edge_to[index_of(to)];
   const bool edge_sends = !setup_.network.scenario().background.has_slack();
-  RunTime from_edge = edge_sends ? edge.satellites.least() : kNever;
-  RunTime from_workers = lookahead_.earliest_arrival(to, progress);
+  const RunTime from_edge = edge_sends ? edge.satellites.least() : kNever;
+  const RunTime from_workers = lookahead_.earliest_arrival(to, progress);
   const RunTime edge_at_gateways = edge_sends ? edge.gateways.least() : kNever,
                 workers_at_gateways = lookahead_.earliest_at_gateways(progress);
-  // A loose peer's gateways do not trail. It needs no watermark from the edge, whose packets it has at once.
-  const bool is_exact = exchange_.sync == Sync::kExact;
-  if (!is_exact) {
-    from_edge = std::min(from_edge, edge_at_gateways);
-    from_workers = std::min(from_workers, workers_at_gateways);
-  }
   const RunTime watermark = round_to_window(std::min(from_workers, from_edge));
   const RunTime at_gateways = round_to_window(std::min(workers_at_gateways, edge_at_gateways));
-  const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
-  const bool is_empty = is_exact && !lookahead_.has_satellites() && watermarks_.holding.most() < progress;
+  const bool is_empty = !lookahead_.has_satellites() && watermarks_.holding.most() < progress;
   const RunTime if_resting = is_empty ? round_to_window(std::min(from_edge, edge_at_gateways)) : RunTime{};
   const CargoMarks shipped = transit_.closed(to);
   gather_real(to);
-  plan_step(peer, paced - progress);
-  if (shipped == peer.sent.shipped && if_resting - kLooseStep < peer.sent.if_resting &&
+  plan_step(peer, watermark - progress);
+  if (shipped == peer.sent.shipped && if_resting - kRestingStep < peer.sent.if_resting &&
       !is_due(peer, progress))
     return;
 
@@ -88,8 +81,8 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   if (has_all_synthetic && has_all_queues && peer.real.empty()) {
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
                  std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped, if_resting};
-    peer.paced = paced;
-    plan_step(peer, paced - progress);
+    peer.paced = watermark;
+    plan_step(peer, watermark - progress);
     while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
@@ -97,24 +90,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   seal_frame(peer.sent, frame);
 }
 
-// In exact order a host stops to wait for a peer that takes nothing. In loose order its packets pile up,
-// until it is choked: see PeerIntake::caught_up().
-void PeerOutput::keep_up() {
-  constexpr size_t kLongestBacklog = 1 << 24;  // 400 MB.
-  const RunTime progress = watermarks_.posted.least();
-  lookahead_.move_to(progress);
-  if (exchange_.sync != Sync::kLoose || progress < next_audit_) return;
-  next_audit_ = progress + PeerLookahead::kLongest;
-  HostSet choked = 0;
-  std::vector<ShortCrossing> short_ones;
-  for (size_t host = 0; host < peers_.size(); ++host) {
-    const std::lock_guard lock{peers_[host].mutex};
-    gather_synthetic(static_cast<HostId>(host), short_ones);
-    add_whole(short_ones, peers_[host].synthetic);
-    if (peers_[host].synthetic.size() > kLongestBacklog) choked |= only(static_cast<HostId>(host));
-  }
-  exchange_.set_choked(choked);
-}
+void PeerOutput::keep_up() { lookahead_.move_to(watermarks_.posted.least()); }
 
 void PeerOutput::gather_real(HostId to) {
   Peer& peer = peers_[index_of(to)];
@@ -144,7 +120,7 @@ void PeerOutput::detach_payload(RealPacket& packet, HostId to) {
   packet.detached_by = setup_.host;
 }
 
-// In exact order a router runs no packet before the frame with its watermark, so only endpoints wait.
+// A router runs no packet before the frame with its watermark, so only endpoints wait.
 void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const {
   if (packet.for_cell == ForCell::kLanded) {
     peer.awaited.push({});
@@ -152,14 +128,12 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
     const Endpoint& to = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet.entry.to)];
     peer.awaited.push(
         {packet.time + last_link(to) - kFrameTrip, to.is_server() ? RunTime{} : packet.time + 1ns});
-  } else if (bound == Bound::kForRouter && exchange_.sync == Sync::kLoose) {
-    peer.awaited.push({packet.time - 2 * kFrameTrip, RunTime{}});
   }
 }
 
 void PeerOutput::plan_step(Peer& peer, Nanos lookahead) const {
-  const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
-  const RunTime next = peer.paced - lookahead + frame_step(lookahead, setup_.placement.hosts, longest);
+  const RunTime next =
+      peer.paced - lookahead + frame_step(lookahead, setup_.placement.hosts, peer.longest_step);
   if (next != peer.next_step.load(std::memory_order_relaxed))
     peer.next_step.store(next, std::memory_order_relaxed);
 }

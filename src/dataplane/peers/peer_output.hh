@@ -82,7 +82,6 @@ class PeerOutput {
   Transit& transit_;
   PeerLookahead lookahead_;
   std::deque<Peer> peers_;
-  RunTime next_audit_{};
 };
 
 }  // namespace skein

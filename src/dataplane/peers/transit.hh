@@ -29,7 +29,7 @@ class Transit {
   bool has_come(HostSet from, Cargo cargo, RunTime slot_start) const;
   // All that has come for slots that start with this epoch or before. Any more for those is late.
   Queues take(Cargo cargo, uint32_t epoch);
-  // How many queues have come late, which takes loose order. The next take() gives them.
+  // How many queues have come late. None should, so they count as out of order.
   uint64_t late() const { return late_.load(std::memory_order_acquire); }
   void lose(HostId peer);
 

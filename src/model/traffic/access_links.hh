@@ -138,7 +138,7 @@ class AccessLinks {
   // Leaves it unused. Empty if its link in this slot starts afresh.
   std::optional<Memory> release(const Slot& slot, uint32_t terminal);
   // Adds what release() gave for the slot that starts with epoch `since`, which is `slot` or an earlier one.
-  // This host may have older state of it, and in loose order newer.
+  // This host may have older state of it.
   void merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory);
 
   // For a downlink among the slot's Moves::terminals, before the slot uses it. Empty if the new host needs

@@ -13,7 +13,6 @@ std::string LongQueues::hand_on(uint32_t terminal) {
   return bytes;
 }
 
-// In loose order it may come late, when the terminal has one here already.
 void LongQueues::take_on(uint32_t terminal, std::string_view bytes) {
   std::optional<LongQueue> queue = LongQueue::restore(bytes);
   if (!queue) return;

@@ -28,8 +28,7 @@ class PathSampler {
   // The same as the run ends, with its last epoch. Call it once the engine has reached `end`.
   void sample_last(const Epoch& epoch, RunTime end, PartWriter& writer);
 
-  // Writes the samples whose time every peer is known to have lived through. In loose order a host runs on
-  // past a dead peer, until it cuts it.
+  // Writes the samples whose time every peer is known to have lived through.
   void write(const std::function<bool(RunTime)>& have_all_passed, PartWriter& writer);
 
  private:

@@ -46,10 +46,7 @@ Json showing_json(const Showing& showing) {
 Json order_json(const Lineup& lineup) {
   Json tests = Json::array();
   for (const Showing& showing : lineup.showings) tests.push_back(showing_json(showing));
-  return {{"sync", lineup.is_exact ? "exact" : "loose"},
-          {"left_out", lineup.left_out},
-          {"notes", lineup.notes},
-          {"tests", tests}};
+  return {{"sync", "exact"}, {"left_out", lineup.left_out}, {"notes", lineup.notes}, {"tests", tests}};
 }
 
 // Has a cluster's hosts measure their machines, and then the network between them.

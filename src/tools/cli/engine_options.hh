@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/errors.hh"
 #include "tools/cli/whole_number.hh"
 #include "tools/client/launch.hh"
 
@@ -29,13 +30,15 @@ inline void add_engine_options(CLI::App& app, RunOptions& options) {
   app.add_flag("--offline", options.offline, "No applications and no pacing: as fast as it goes");
   app.add_flag("--no-moves", options.no_moves,
                "Give every host satellites and leave them there, however slow");
-  app.add_option_function<std::string>(
-         "--sync",
-         [&options](const std::string& mode) {
-           options.sync = mode == "exact" ? Sync::kExact : Sync::kLoose;
-         },
-         "Whether hosts always wait for each other; by default, exact unless it cannot keep pace")
-      ->option_text("exact|loose")
+  // Earlier releases had two orders.
+  const auto take_order = [](const std::string& order) {
+    if (order == "exact") return;
+    throw InputError(
+        "--sync: loose order is gone, and hosts always wait for each other. Leave the option out. To keep "
+        "stalls from real packets, set background.lead: see docs/background.md");
+  };
+  app.add_option_function<std::string>("--sync", take_order)
+      ->group("")
       ->check(CLI::IsMember({"exact", "loose"}))
       ->excludes("--offline");
 }

@@ -113,7 +113,7 @@ ControlMessage await_answer(const HostDirectory& directory, ControlChannel& host
 Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, const RunOptions& options) {
   constexpr Nanos kRehearsal = std::chrono::seconds{1};
   std::vector<HostSpec> hosts = ready_hosts(directory, bundle, options);
-  if (options.offline || options.sync == Sync::kLoose || share_one_machine(hosts)) return {std::move(hosts)};
+  if (options.offline || share_one_machine(hosts)) return {std::move(hosts)};
   try {
     Lineup lineup = audition(directory, hosts, bundle, options, kRehearsal);
     for (const std::string& note : lineup.notes) remark("skein: {}\n", note);
@@ -260,7 +260,6 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .workers = options.workers,
                  .working_folder = options.working_folder,
                  .elapsed = std::chrono::steady_clock::now() - options.asked,
-                 .sync = options.sync.value_or(lineup.is_exact ? Sync::kExact : Sync::kLoose),
                  .replay = options.replay,
                  .order = reserved.order,
                  .own_scratch = options.own_scratch,

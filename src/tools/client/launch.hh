@@ -19,7 +19,6 @@ struct ChosenHosts {
 
 struct RunOptions {
   bool offline = false;
-  std::optional<Sync> sync;
   bool keeps_hosts = false;  // The user chose them, so none is left out for being slow.
   bool no_moves = false;     // As in RunPlan. Nor does a rehearsal leave a host out, or without satellites.
   size_t least_hosts = 1;    // If fewer are ready, launch() throws TooFewHosts.

@@ -10,8 +10,7 @@
 namespace skein {
 namespace {
 
-// Loose order mends nothing but long trips.
-bool needs_loose_order(const Showing& showing) {
+bool loses_pace_to_network(const Showing& showing) {
   return !showing.pace.is_kept() &&
          std::ranges::count(showing.laggards, Laggard::Fault::kNetwork, &Laggard::fault) > 0;
 }
@@ -28,7 +27,7 @@ bool is_no_worse(const Showing& fewer, const Showing& more) {
   return fewer.pace.is_kept() && (!more.pace.is_kept() || share_behind(fewer) <= share_behind(more) + kNoise);
 }
 
-// Before exact order is given up, the hosts are tried even without those that seem to be needed.
+// Before a run is called late, the hosts are tried even without those that seem to be needed.
 std::vector<HostSpec> without_laggards(const Showing& showing, bool even_needed) {
   std::vector<HostSpec> rest = showing.hosts;
   for (const Laggard& laggard : showing.laggards) {
@@ -113,12 +112,11 @@ Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                                        complaints[host.name]));
   }
 
-  lineup.is_exact = !needs_loose_order(chosen);
-  if (!lineup.is_exact) {
-    lineup.notes.push_back(
-        fmt::format("the run will be `late`: in exact order these hosts fall {:.0f} ms further behind each "
-                    "second, and fewer cannot carry the load. Use a quicker network, or larger hosts",
-                    1e3 * chosen.pace.drift));
+  if (loses_pace_to_network(chosen)) {
+    lineup.notes.push_back(fmt::format(
+        "the run will be `late`: these hosts fall {:.0f} ms further behind each "
+        "second, and fewer cannot carry the load. Use a quicker network, larger hosts, or background.lead",
+        1e3 * chosen.pace.drift));
   }
   return lineup;
 }

@@ -6,7 +6,7 @@
 #include "model/placement/relief.hh"
 #include "model/scenario/scenario.hh"
 
-// Which hosts a run gets, and in which order they run, by rehearsals.
+// Which hosts a run gets, by rehearsals.
 namespace skein {
 
 // What one rehearsal showed. A HostId is a position in `hosts`.
@@ -21,7 +21,6 @@ struct Showing {
 struct Lineup {
   std::vector<HostSpec> hosts;
   std::vector<HostForm> forms;  // One for each, if they have rehearsed.
-  bool is_exact = true;
   std::vector<std::string> left_out;
   std::vector<std::string> notes;  // What a user should know, a sentence each. None if all is well.
   std::vector<Showing> showings;

@@ -105,12 +105,6 @@ ProgressLine::ProgressLine() : terminal_(::isatty(STDERR_FILENO) == 1) {}
 
 void ProgressLine::show(const std::string& summary_text) {
   const Json summary = Json::parse(summary_text);
-  if (!std::exchange(has_begun_, true) && summary.at("sync") == "loose") {
-    say("This run is in loose order: its hosts wait for each other only as long as they can and still keep "
-        "time.\n"
-        "Packets that come later than that count against the verdict, and `skein replay` shows their "
-        "effect.");
-  }
   const std::string down = hosts_down(summary);
   const auto now = std::chrono::steady_clock::now();
   const bool changed = std::exchange(hosts_down_, down) != down;

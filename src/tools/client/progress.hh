@@ -24,7 +24,6 @@ class ProgressLine {
   bool terminal_;
   std::chrono::steady_clock::time_point next_line_{};
   std::string hosts_down_;
-  bool has_begun_ = false;
 };
 
 // Several lines: the verdict, its reasons, and the main counts.

@@ -12,11 +12,8 @@ constexpr Nanos kChangesRun = 20s, kLastFault = 5s;
 
 class ChangesWorld {
  public:
-  ChangesWorld(Simulation& simulation, bool is_loose)
-      : simulation_(simulation),
-        is_loose_(is_loose),
-        count_(1 + simulation.below(8)),
-        faults_left_(simulation.below(2 * count_)) {
+  explicit ChangesWorld(Simulation& simulation)
+      : simulation_(simulation), count_(1 + simulation.below(8)), faults_left_(simulation.below(2 * count_)) {
     for (size_t host = 0; host < count_; ++host) add_host(static_cast<HostId>(host));
     for (uint32_t requests = 1 + simulation.below(12); requests > 0; --requests) {
       const Nanos at = simulation.chance(0.1) ? kChangesRun - simulation.between(0ms, 300ms)
@@ -75,7 +72,6 @@ class ChangesWorld {
     host.log = std::make_unique<ChangeLog>(
         self, count_, true, *host.sky,
         [this, &host](const AgreementMessage& message) { broadcast(host, message); });
-    if (is_loose_) host.log->call_roll_first();
   }
 
   // Each fills just before some requests or while they are decided, for a moment or for good.
@@ -143,7 +139,6 @@ class ChangesWorld {
   }
 
   static std::string moment_of(const AgreementMessage& message) {
-    if (std::holds_alternative<RollCallStep>(message)) return "in a roll call";
     const auto* const round = std::get_if<Round>(&message);
     if (round == nullptr || round->has_decided) return "as a decision was announced or confirmed";
     return fmt::format("in round {}", round->number);
@@ -200,7 +195,6 @@ class ChangesWorld {
   Host& any_host() { return hosts_[simulation_.below(count_)]; }
 
   Simulation& simulation_;
-  const bool is_loose_;
   const size_t count_;
   uint32_t faults_left_;
   const double fault_odds_ = std::array{0.003, 0.02, 0.1, 0.4}[simulation_.below(4)];
@@ -210,14 +204,13 @@ class ChangesWorld {
   std::deque<Host> hosts_;
 };
 
-void play_changes(Simulation& simulation, bool is_loose) {
-  ChangesWorld world(simulation, is_loose);
+void play_changes(Simulation& simulation) {
+  ChangesWorld world(simulation);
   simulation.run();
   world.check_result();
 }
 
-const World kChanges{"changes", [](Simulation& simulation) { play_changes(simulation, false); }};
-const World kLooseChanges{"loose-changes", [](Simulation& simulation) { play_changes(simulation, true); }};
+const World kChanges{"changes", play_changes};
 
 }  // namespace
 }  // namespace skein::sim

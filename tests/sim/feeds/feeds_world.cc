@@ -29,7 +29,7 @@ class ToyBorder final : public PeerPort {
   bool receive(HostId from, std::string_view frame) override {
     return take_values(frame, heard[index_of(from)]) && frame.empty();
   }
-  void caught_up(RunTime /*time*/) override {}
+  void caught_up() override {}
   RunTime progress() const noexcept override { return at; }
   bool is_held_up() const noexcept override { return false; }
   RunTime peers_progress() const noexcept override { return kNever; }
@@ -103,7 +103,7 @@ class FeedsWorld {
     simulation_.after(simulation_.chance(0.01) ? 100ms : simulation_.between(0ms, 2ms), [&] { step(host); });
     for (uint32_t pages = simulation_.below(8); pages > 0; --pages) write_page(host);
     for (uint32_t pages = simulation_.below(8); pages > 0 && &host == &front(); --pages) read_page();
-    host.port.caught_up({});
+    host.port.caught_up();
     for (const HostId to : hosts_in(first_hosts(hosts_.size()) & ~host.lost & ~only(host.setup.host))) {
       std::string frame;
       host.port.collect(to, frame);

@@ -63,7 +63,7 @@ class PacedLoad final : public PeerPort {
     delays_.note(frame);
     return true;
   }
-  void caught_up(RunTime) override {}
+  void caught_up() override {}
   RunTime progress() const noexcept override { return {}; }
   RunTime peers_progress() const noexcept override { return kNever; }
   bool is_held_up() const noexcept override { return false; }

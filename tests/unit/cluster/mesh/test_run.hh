@@ -38,7 +38,7 @@ class TestHost final : public MeshEvents, public PeerPort {
     jammed.wait(true);
     return note("frame", from, text);
   }
-  void caught_up(RunTime) override {}
+  void caught_up() override {}
   RunTime progress() const noexcept override { return {}; }
   RunTime peers_progress() const noexcept override { return {}; }
   bool is_held_up() const noexcept override { return false; }

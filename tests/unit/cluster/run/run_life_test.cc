@@ -24,9 +24,6 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   void hear_of_peer(RunState state, Stillness still = {}) {
     hear(Progress{.state = state, .facts = {.host = kPeer}, .still = still});
   }
-  void ask_for_loose_order() {
-    hear(Progress{.state = RunState::kReady, .facts = {.host = kPeer}, .sync = Sync::kLoose});
-  }
   // The run's 60 s pass, and both hosts' applications end.
   void start_to_drain() {
     step();
@@ -222,36 +219,13 @@ TEST_F(FirstHost, AStallJustAfterItHasReadTheClockIsExcused) {
   EXPECT_EQ(step(20s), RunState::kRunning);
 }
 
-TEST_F(FirstHost, TheBacklogOfItsOwnStallGetsAsLongAgain) {
-  ask_for_loose_order();
-  step(1s);
-  peers_stuck_at_ = RunTime{1s};
-  stalls_ = {{RunTime{1s}, 20s}};
-  step(20s);
-  EXPECT_EQ(step(24900ms), RunState::kRunning);
-  EXPECT_EQ(step(200ms), RunState::kListening);
-}
-
 TEST_F(FirstHost, BriefSilencesExcuseNoLagThatCameBeforeThem) {
-  ask_for_loose_order();
   step(1s);
   peers_stuck_at_ = RunTime{1s};
   for (int tenth = 1; step(100ms) == RunState::kRunning; ++tenth)
     out_of_reach_ = tenth % 40 == 0 ? only(kPeer) : 0;
-  // One silence of 1.1 s, and as long for its backlog.
-  EXPECT_EQ(now() - peers_stuck_at_, 7300ms);
-}
-
-TEST_F(FirstHost, ABacklogGetsAsLongToClearAsItTookToPileUp) {
-  ask_for_loose_order();
-  step(1s);
-  peers_stuck_at_ = RunTime{1s};
-  step(1s);
-  out_of_reach_ = only(kPeer);
-  for (int second = 0; second < 10; ++second) ASSERT_EQ(step(1s), RunState::kRunning);
-  out_of_reach_ = 0;
-  for (int tenth = 0; tenth < 158; ++tenth) ASSERT_EQ(step(100ms), RunState::kRunning);
-  EXPECT_EQ(step(300ms), RunState::kListening);
+  // One silence of 1.1 s.
+  EXPECT_EQ(now() - peers_stuck_at_, 6200ms);
 }
 
 TEST_F(FirstHost, PeersPacketsThatTrailByFiveSecondsStopTheRunThoughItKeepsTime) {

@@ -4,7 +4,6 @@
 #include "dataplane/engine/test_cluster.hh"
 #include "dataplane/frame/frame.hh"
 #include "dataplane/peers/payloads.hh"
-#include "dataplane/peers/slip.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {
@@ -32,7 +31,7 @@ TEST(Border, NoPacketComesBehindAWatermarkAndLongLinksNeedFewFrames) {
   begin_frame({}, frame);
   seal_frame({RunTime{1h}, RunTime{1h}}, frame);
   ASSERT_TRUE(sender.peer_port().receive(HostId{1}, frame));
-  sender.peer_port().caught_up(RunTime{});
+  sender.peer_port().caught_up();
 
   uint64_t frames = 0, collected = 0;
   RunTime watermark{};
@@ -76,22 +75,21 @@ TEST(Border, AHostThatIsFarBehindKeepsWhatItsPeerSendsUntilItGetsThere) {
   const Network network{scenario_from_toml("duration = '3 s'\n" + std::string{kTwoHosts})};
   SteppedClock ahead, behind;
   TestCluster fast{network, 2, 1, &ahead}, slow{network, 2, 1, &behind};
-  fast.start(nullptr, Sync::kLoose);
-  slow.start(nullptr, Sync::kLoose);
+  fast.start();
+  slow.start();
   Engine &sender = fast.engines.front(), &receiver = slow.engines.back();
   const auto run_until = [](TestCluster& cluster, SteppedClock& clock, Engine& engine, RunTime end,
                             auto meanwhile) {
     for (clock.time = end; engine.progress() < end; std::this_thread::sleep_for(20us)) {
-      cluster.listen(end + 1ms);
+      cluster.listen();
       meanwhile();
     }
   };
-  run_until(fast, ahead, sender, RunTime{1500ms}, [&] {
-    std::string frame;
-    sender.peer_port().collect(HostId{1}, frame);
-    if (frame.empty()) return;
-    ASSERT_TRUE(receiver.peer_port().receive(HostId{0}, frame));
-  });
+  // The sender has a twin of the receiver for its peer, which keeps pace with it.
+  fast.look_at_frame = [&](unsigned from, std::string_view frame) {
+    EXPECT_TRUE(from != 0 || receiver.peer_port().receive(HostId{0}, frame));
+  };
+  run_until(fast, ahead, sender, RunTime{1500ms}, [&] { fast.carry(); });
   const uint64_t received = receiver.totals().synthetic_received[0];
   ASSERT_GT(received, 4000U);
   EXPECT_GE(receiver.totals().in_flight, received);
@@ -109,22 +107,6 @@ TEST(Payloads, GoWhicheverOfTheNewsAndThePayloadComesFirst) {
   payloads.forget(packet.entry);
   payloads.keep(packet);
   EXPECT_EQ(payloads.size(), 0U);
-}
-
-TEST(Slip, NeverGoesBackReordersOrEntersBehindTheHost) {
-  Random random{1};
-  Slip slip;
-  RunTime watermark{}, limit{}, last_time{}, last_entry{};
-  for (int step = 0; step < 100'000; ++step) {
-    limit += Nanos{random.below(200'000)};
-    if (random.below(20) == 0) watermark = std::max(watermark, limit + Nanos{random.below(4'000'000)} - 2ms);
-    slip.give_up_until(limit, watermark);
-    last_time = std::max(last_time + Nanos{random.below(50'000)}, watermark);
-    const RunTime entry = slip.entry_time(last_time);
-    ASSERT_GE(entry, std::max({limit, last_time, last_entry}));
-    last_entry = entry;
-  }
-  EXPECT_EQ(slip.entry_time(limit + 1s), limit + 1s);
 }
 
 }  // namespace

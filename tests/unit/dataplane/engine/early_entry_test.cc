@@ -30,7 +30,7 @@ TEST(EndpointLinks, APacketWaitsForItsEpochWithoutHavingItBuilt) {
   edge.turn(RunTime{10s});
   EXPECT_EQ(EpochCursor(engine.timeline(), EpochCursor::Needs::kLinks).peek(RunTime{9s}), nullptr);
 
-  engine.start(&edge, Sync::kExact, {&edge});
+  engine.start(&edge, {&edge});
   while (!cluster.is_drained() || engine.real_pool().in_use() > 0) std::this_thread::sleep_for(1ms);
   cluster.finish();
   EXPECT_EQ(edge.counts().delivered, entries.size());

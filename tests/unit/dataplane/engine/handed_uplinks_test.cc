@@ -1,7 +1,6 @@
 // Only one host books a terminal's uplink, so its queue must follow the terminal from host to host.
 #include "dataplane/engine/oracle.hh"
 #include "dataplane/engine/reference_model.hh"
-#include "dataplane/peers/peer_intake.hh"
 
 namespace skein {
 namespace {
@@ -121,65 +120,6 @@ TEST(HandedUplinks, NoHostWaitsForOneThatIsLost) {
   for (; !cluster.engines[0].is_drained(); std::this_thread::sleep_for(20us)) cluster.carry();
   EXPECT_GE(cluster.engines[0].progress(), RunTime{1s});
   EXPECT_GT(cluster.finish().synthetic.host_lost, 100U);
-}
-
-// Two hosts in loose order, whose first slot ends at 100 ms.
-class LooseUplinks : public testing::Test {
- protected:
-  LooseUplinks() { cluster_.start(nullptr, Sync::kLoose); }
-
-  void run_to(RunTime end, bool is_silent) {
-    while (clock_.now() < end) {
-      clock_.time = clock_.now() + 1ms;
-      for (const Engine& engine : cluster_.engines) {
-        for (; engine.progress() < clock_.now(); std::this_thread::sleep_for(50us))
-          is_silent ? cluster_.listen(clock_.now() + PeerIntake::kPatience) : void(cluster_.carry());
-      }
-    }
-  }
-
-  const Network network_ = slow_uplinks({{"duration=300 ms"}});
-  SteppedClock clock_;
-  TestCluster cluster_{network_, 2, 1, &clock_};
-};
-
-TEST_F(LooseUplinks, ASilentPeerHoldsUpNoBirthAndItsQueuesCountAsOutOfOrder) {
-  run_to(RunTime{250ms}, /*is_silent=*/true);
-  // Only the queues are let through, so that no packet slips.
-  std::string frame, queues_only;
-  cluster_.engines[0].peer_port().collect(HostId{1}, frame);
-  std::string_view rest = frame;
-  std::vector<Crossing> crossings;
-  const FrameMarks marks = open_frame(rest, crossings).value();
-  begin_frame({}, queues_only);
-  seal_frame(marks, queues_only.append(rest));
-  Transit::Queues queues;
-  ASSERT_TRUE(take_queues(rest, network_, queues));
-  const auto uplinks = std::ranges::count(queues, Cargo::kUplinks, &QueueState::cargo);
-  EXPECT_GT(uplinks, 5);
-  EXPECT_LT(uplinks, 60) << "idle uplinks stay behind";
-  const auto late = std::ranges::count_if(
-      queues, [&](const QueueState& state) { return network_.epoch_start(state.epoch) < clock_.now(); });
-  ASSERT_TRUE(cluster_.engines[1].peer_port().receive(HostId{0}, queues_only));
-  EXPECT_EQ(cluster_.totals().releases.out_of_order, static_cast<uint64_t>(late));
-
-  run_to(RunTime{310ms}, /*is_silent=*/false);
-  EXPECT_EQ(cluster_.finish().synthetic.offered, run_reference_model(network_).totals.synthetic.offered);
-}
-
-TEST_F(LooseUplinks, APunctualRunIsExact) {
-  // The clock waits before each slot, until both hosts have had the other's uplinks.
-  std::vector<RunTime> shipped(2);
-  cluster_.look_at_frame = [&](unsigned from, std::string_view frame) {
-    std::vector<Crossing> crossings;
-    shipped[from] = open_frame(frame, crossings).value().shipped[index_of(Cargo::kUplinks)];
-  };
-  for (const Nanos start : {100ms, 200ms}) {
-    run_to(RunTime{start - 30ms}, /*is_silent=*/false);
-    for (; std::ranges::min(shipped) <= RunTime{start}; std::this_thread::sleep_for(50us)) cluster_.carry();
-  }
-  while (!cluster_.is_drained()) run_to(clock_.now() + 10ms, /*is_silent=*/false);
-  expect_synthetic_totals(cluster_.finish(), run_reference_model(network_).totals);
 }
 
 }  // namespace

@@ -32,12 +32,12 @@ class Lookahead : public testing::Test {
     cluster_.emplace(*network_, 2, 1, &clock_);
     Engine& engine = cluster_->engines.front();
     edge_.emplace(*cluster_, *network_, HostId{0}, std::span<const Entry>{});
-    engine.start(&*edge_, Sync::kExact);
+    engine.start(&*edge_);
     std::string frame;
     begin_frame({}, frame);
     seal_frame({RunTime{1h}, RunTime{1h}}, frame);
     ASSERT_TRUE(engine.peer_port().receive(HostId{1}, frame));
-    engine.peer_port().caught_up(RunTime{});
+    engine.peer_port().caught_up();
   }
   void TearDown() override {
     if (cluster_) cluster_->finish();

@@ -125,7 +125,7 @@ class Swap {
       for (const std::string& frame : std::exchange(frames_[from], {}))
         EXPECT_TRUE(cluster.engines[1 - from].peer_port().receive(static_cast<HostId>(from), frame));
     }
-    cluster.listen(RunTime{});
+    cluster.listen();
     waits_ = {};
   }
 
@@ -179,7 +179,7 @@ TEST(Lull, RealEnginesDrainSlowQueuesWithFewRestsAndFrames) {
   std::deque<Courier> couriers;
   TestCluster cluster{network, 2, 2};
   for (const unsigned host : {0, 1}) couriers.emplace_back(cluster, swap, host);
-  for (const unsigned host : {0, 1}) cluster.engines[host].start(nullptr, Sync::kExact, {&couriers[host]});
+  for (const unsigned host : {0, 1}) cluster.engines[host].start(nullptr, {&couriers[host]});
   while (!cluster.engines[0].have_all_passed(Courier::kUntil)) std::this_thread::sleep_for(1ms);
   EXPECT_GT(cluster.finish().synthetic.delivered, 10U);
 

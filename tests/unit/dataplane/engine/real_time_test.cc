@@ -4,7 +4,7 @@
 
 #include "dataplane/engine/sleep_watch.hh"
 #include "dataplane/engine/test_cluster.hh"
-#include "dataplane/peers/peer_intake.hh"
+#include "dataplane/frame/frame.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {
@@ -84,9 +84,9 @@ constexpr std::string_view kTraffic = R"(
 
 class RealTime : public testing::Test {
  protected:
-  void start(const std::string& toml, unsigned hosts, unsigned workers, Sync sync = Sync::kExact) {
+  void start(const std::string& toml, unsigned hosts, unsigned workers) {
     prepare(toml, hosts, workers, ThreadPlan{}.nap);
-    cluster_->start(&sink_, sync);
+    cluster_->start(&sink_);
   }
 
   void prepare(const std::string& toml, unsigned hosts, unsigned workers, Nanos nap) {
@@ -108,14 +108,6 @@ class RealTime : public testing::Test {
       move_clock(clock_.now() + step);
       catch_up([&] { cluster_->carry(); });
       cluster_->carry();
-    }
-  }
-
-  // The same in loose order while no frame gets through, so that every window waits out its patience.
-  void advance_in_silence_to(RunTime end) {
-    while (clock_.now() < end) {
-      move_clock(clock_.now() + 1ms);
-      catch_up([&] { cluster_->listen(clock_.now() + PeerIntake::kPatience); });
     }
   }
 
@@ -167,26 +159,40 @@ TEST_F(RealTime, APacketCrossesHostsWithItsPayloadAndAnExactAccount) {
   EXPECT_EQ(cluster_->finish().in_flight, 0U);
 }
 
-TEST_F(RealTime, APayloadGoesOnceToItsHostAndItsPacketWaitsForIt) {
-  start(std::string{kSky}, 6, 1, Sync::kLoose);
+TEST_F(RealTime, APayloadGoesOnceToItsHost) {
+  start(std::string{kSky}, 6, 1);
   ASSERT_EQ(cluster_->placement.host_of_endpoint[1], HostId{1});
-  cluster_->is_stalled = [](unsigned from, unsigned to) { return from == 0 && to == 1; };
   send(1, RunTime{2ms});
-  while (clock_.now() < RunTime{150ms}) {
-    move_clock(clock_.now() + 1ms);
-    catch_up([&] {
-      cluster_->carry();
-      cluster_->listen(clock_.now() + PeerIntake::kPatience);
-    });
-  }
-  EXPECT_TRUE(sink_.seen().empty());
-
-  cluster_->is_stalled = [](unsigned, unsigned) { return false; };
   advance_to(RunTime{300ms});
   ASSERT_EQ(sink_.seen().size(), 1U);
   EXPECT_EQ(sink_.seen().front().fate, Fate::kDelivered);
   EXPECT_EQ(sink_.seen().front().packet.bytes(), std::string(1000, 'x'));
   EXPECT_EQ(cluster_->finish().in_flight, 0U);
+}
+
+TEST_F(RealTime, APacketThatOvertakesItsPayloadWaitsForIt) {
+  start(std::string{kSky}, 3, 1);
+  const auto receive = [&](HostId from, const RealPacket& packet, Bound bound) {
+    std::string frame;
+    begin_frame({}, frame);
+    append_real(packet, bound, frame);
+    seal_frame({RunTime{1h}, RunTime{1h}}, frame);
+    ASSERT_TRUE(cluster_->engines[1].peer_port().receive(from, frame));
+    cluster_->listen();
+  };
+  RealPacket whole{
+      .entry = {PacketId{1}, network_->terminal_node(0), network_->terminal_node(1), 17, 1, 2, 9}};
+  whole.node = first_satellite_;
+  whole.payload.fill('x');
+  RealPacket detached = whole;
+  detached.detached_by = HostId{0};
+  receive(HostId{2}, detached, Bound::kForEndpoint);
+  EXPECT_TRUE(sink_.seen().empty());
+
+  receive(HostId{0}, whole, Bound::kPayload);
+  ASSERT_EQ(sink_.seen().size(), 1U);
+  EXPECT_EQ(sink_.seen().front().fate, Fate::kDelivered);
+  EXPECT_EQ(sink_.seen().front().packet.bytes(), "xxxxxxxxx");
 }
 
 TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
@@ -200,7 +206,7 @@ TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
     append_real(packet, bound, frame);
     seal_frame({RunTime{1h}, RunTime{1h}}, frame);
     ASSERT_TRUE(home.peer_port().receive(HostId{0}, frame));
-    cluster_->listen(clock_.now());
+    cluster_->listen();
   };
   RealPacket packet{
       .entry = {PacketId{1}, network_->terminal_node(0), network_->terminal_node(1), 17, 1, 2, 9}};
@@ -208,7 +214,7 @@ TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
   packet.payload.fill('x');
   receive(packet, Bound::kPayload);
 
-  for (; clock_.now() < RunTime{20s}; cluster_->listen(clock_.now())) {
+  for (; clock_.now() < RunTime{20s}; cluster_->listen()) {
     move_clock(clock_.now() + 500ms);
     while (home.progress() < clock_.now()) std::this_thread::sleep_for(50us);
   }
@@ -222,8 +228,8 @@ TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
 void RealTime::expect_waits_to_name_their_causes(Nanos nap) {
   prepare(std::string{kSky}, 3, 1, nap);
   std::deque<Engine>& engines = cluster_->engines;
-  engines[0].start(&sink_, Sync::kExact, {&awake_});
-  for (const unsigned host : {1, 2}) engines[host].start(&sink_, Sync::kExact);
+  engines[0].start(&sink_, {&awake_});
+  for (const unsigned host : {1, 2}) engines[host].start(&sink_);
   const auto hold_up = [&] {
     EpochCursor{engines[0].timeline()}.at(clock_.now());
     for (const Nanos until = awake_.total() + 300ms; awake_.total() < until;
@@ -359,11 +365,11 @@ TEST_F(RealTime, AHostThatWasGivenUpInAPauseReleasesNothingMore) {
   EXPECT_EQ(totals.releases.late, 0U);
 }
 
-TEST_F(RealTime, InExactOrderASilenceCostsTimeAndChangesNoFate) {
+TEST_F(RealTime, ASilenceCostsTimeAndChangesNoFate) {
   start(std::string{kSky} + std::string{kTraffic}, 3, 2);
   advance_to(RunTime{20ms});
   move_clock(RunTime{120ms});
-  for (int turn = 0; turn < 30; ++turn, std::this_thread::sleep_for(1ms)) cluster_->listen(clock_.now());
+  for (int turn = 0; turn < 30; ++turn, std::this_thread::sleep_for(1ms)) cluster_->listen();
   for (const Engine& engine : cluster_->engines) EXPECT_LE(engine.progress(), RunTime{30ms});
   advance_to(RunTime{600ms});
 
@@ -371,43 +377,6 @@ TEST_F(RealTime, InExactOrderASilenceCostsTimeAndChangesNoFate) {
   EXPECT_EQ(totals.releases.out_of_order, 0U);
   EXPECT_GT(totals.releases.late, 1000U);
   EXPECT_EQ(totals.synthetic_digest, TestCluster(*network_, 1, 1).run_offline().synthetic_digest);
-}
-
-TEST_F(RealTime, InLooseOrderAPunctualRunIsExact) {
-  start(std::string{kSky} + std::string{kTraffic}, 3, 2, Sync::kLoose);
-  advance_to(RunTime{600ms});
-  EXPECT_EQ(cluster_->finish().synthetic_digest, TestCluster(*network_, 1, 1).run_offline().synthetic_digest);
-}
-
-TEST_F(RealTime, InLooseOrderWhatComesLateSlipsIsCountedAndKeepsItsOrder) {
-  std::string toml = std::string{kSky} + std::string{kTraffic};
-  start(toml.replace(toml.find("50 ms"), 5, "500 ms"), 3, 2, Sync::kLoose);
-  for (uint64_t number = 1; number <= 40; ++number) send(number, RunTime{number * 2ms});
-  advance_in_silence_to(RunTime{70ms});
-  advance_to(RunTime{700ms});
-  EXPECT_TRUE(cluster_->is_drained());
-
-  const std::vector<Sink::Seen> seen = sink_.seen();
-  ASSERT_EQ(seen.size(), 40U);
-  EXPECT_GT(seen.front().packet.slip, 1ms);
-  for (size_t at = 1; at < seen.size(); ++at) {
-    EXPECT_GT(seen[at].packet.entry.id, seen[at - 1].packet.entry.id);
-    // 1,000 bytes take 1 ms on each link.
-    EXPECT_GE(seen[at].packet.time - seen[at - 1].packet.time, 1ms - 1us);
-  }
-  const Totals totals = cluster_->finish();
-  EXPECT_GT(totals.releases.out_of_order, 100U);
-  EXPECT_EQ(totals.synthetic.delivered, totals.synthetic.offered);
-}
-
-TEST_F(RealTime, InLooseOrderEachHopIsOneReleaseHoweverFarItSlipped) {
-  std::string toml = std::string{kSky} + std::string{kTraffic};
-  start(toml.replace(toml.find("50 ms"), 5, "500 ms"), 3, 2, Sync::kLoose);
-  advance_in_silence_to(RunTime{60ms});
-  advance_to(RunTime{700ms});
-  const Totals totals = cluster_->finish();
-  EXPECT_GT(totals.releases.out_of_order, 100U);
-  EXPECT_EQ(totals.releases.total, totals.synthetic_hops);
 }
 
 TEST_F(RealTime, PacketsForALostHostAreHostLost) {

@@ -65,7 +65,7 @@ inline Totals run_with_entries(TestCluster& cluster, const Network& network, std
   for (unsigned host = 0; host < cluster.placement.hosts; ++host)
     edges.emplace_back(cluster, network, static_cast<HostId>(host), entries);
   for (unsigned host = 0; host < cluster.placement.hosts; ++host)
-    cluster.engines[host].start(&edges[host], Sync::kExact, {&edges[host]});
+    cluster.engines[host].start(&edges[host], {&edges[host]});
   // Endings are counted before entries, so that a packet and its answer cannot both be missed.
   const auto have_ended = [&] {
     uint64_t ended = 0, offered = 0;

@@ -69,8 +69,8 @@ class TestCluster {
     for (Stream& stream : streams_) stream.random = Random{random.below(UINT32_MAX)};
   }
 
-  void start(EdgePort* edge = nullptr, Sync sync = Sync::kExact) {
-    for (Engine& engine : engines) engine.start(edge, sync);
+  void start(EdgePort* edge = nullptr) {
+    for (Engine& engine : engines) engine.start(edge);
   }
 
   // Moves one frame between each pair of hosts. False if there was nothing to move.
@@ -81,14 +81,14 @@ class TestCluster {
         if (from != to && !is_stalled(from, to)) moved |= carry(from, to);
       }
     }
-    listen(RunTime{});
+    listen();
     return moved;
   }
 
-  // Tells every host that nothing more had come by `time`.
-  void listen(RunTime time) {
+  // Tells every host that nothing more has come.
+  void listen() {
     if (placement.hosts == 1) return;
-    for (Engine& engine : engines) engine.peer_port().caught_up(time);
+    for (Engine& engine : engines) engine.peer_port().caught_up();
   }
 
   Totals totals() const {

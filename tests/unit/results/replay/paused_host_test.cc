@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "results/merge/describe.hh"
-#include "results/replay/loose_rig.hh"
+#include "results/replay/rig_result.hh"
 #include "support/fake_run.hh"
 
 namespace skein {

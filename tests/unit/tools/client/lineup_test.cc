@@ -47,7 +47,7 @@ std::string roles_with_lead(const std::vector<Pace::Host>& paces, const std::str
   Scenario scenario;
   scenario.endpoints.emplace_back().host = asked_for;
   const Lineup lineup = choose_lineup_for_lead(showing, scenario);
-  EXPECT_TRUE(lineup.is_exact && lineup.hosts.size() == paces.size());
+  EXPECT_TRUE(lineup.hosts.size() == paces.size());
   std::string roles;
   for (const HostForm& form : lineup.forms) roles += form.rests ? 'R' : form.has_front ? 'F' : '.';
   return roles;
@@ -62,36 +62,33 @@ TEST(Lineup, GivesTheFrontTheQuietestHostAndSparesItIfThereAreEnough) {
 
 TEST(Lineup, TakesOneRehearsalIfAllIsWell) {
   const Lineup lineup = lineup_by({{"abc", {}}});
-  EXPECT_TRUE(lineup.is_exact);
   EXPECT_THAT(lineup.notes, IsEmpty());
   EXPECT_EQ(lineup.forms.at(1).speed, 'b');
 }
 
 TEST(Lineup, LeavesOutALaggardThatAWorseOneHid) {
   const Lineup lineup = lineup_by({{"abc", {false, "a"}}, {"bc", {false, "c"}}, {"b", {}}});
-  EXPECT_TRUE(lineup.is_exact);
   EXPECT_THAT(lineup.left_out, ElementsAre("a", "c"));
 }
 
 TEST(Lineup, RestsALaggardThatIsNamed) {
   const Lineup lineup = lineup_by({{"abc", {false, "b"}}, {"ac", {}}}, "b");
-  EXPECT_TRUE(lineup.is_exact && lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
+  EXPECT_TRUE(lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
   EXPECT_EQ(lineup.forms.at(2).speed, 'c');
 }
 
 TEST(Lineup, OnlyNamesALaggardIfAllAreToWork) {
   const Lineup lineup = lineup_by({{"abc", {false, "b", Laggard::Fault::kStalls}}}, "", true);
-  EXPECT_TRUE(lineup.is_exact && !lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
+  EXPECT_TRUE(!lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
   EXPECT_THAT(lineup.left_out, IsEmpty());
   EXPECT_EQ(lineup.notes.size(), 1);
 }
 
-TEST(Lineup, TriesWithoutAHostThatSeemsNeededBeforeItGivesUpExactOrder) {
+TEST(Lineup, TriesWithoutAHostThatSeemsNeededBeforeItCallsTheRunLate) {
   const ScriptedShowing far{false, "b", Laggard::Fault::kNetwork, true};
   EXPECT_THAT(lineup_by({{"abc", far}, {"ac", {}}}).left_out, ElementsAre("b"));
-  const Lineup loose = lineup_by({{"abc", far}, {"ac", {false}}});
-  EXPECT_FALSE(loose.is_exact);
-  EXPECT_THAT(loose.notes, ElementsAre(HasSubstr("b is named or needed"), HasSubstr("will be `late`")));
+  const Lineup slow = lineup_by({{"abc", far}, {"ac", {false}}});
+  EXPECT_THAT(slow.notes, ElementsAre(HasSubstr("b is named or needed"), HasSubstr("will be `late`")));
 }
 
 TEST(Lineup, KeepsEndpointsOffAStallingHostThatIsNeeded) {
@@ -105,7 +102,7 @@ TEST(Lineup, KeepsALaggardIfTheRestAreLaterWithoutIt) {
   EXPECT_THAT(lineup_by({{"abc", all}, {"ab", {.percent_behind = 2}}}).left_out, ElementsAre("c"));
 }
 
-TEST(Lineup, KeepsExactOrderUnderTooMuchLoad) { EXPECT_TRUE(lineup_by({{"abc", {false}}}).is_exact); }
+TEST(Lineup, BlamesNoNetworkForTooMuchLoad) { EXPECT_THAT(lineup_by({{"abc", {false}}}).notes, IsEmpty()); }
 
 }  // namespace
 }  // namespace skein
