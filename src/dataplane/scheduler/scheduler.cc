@@ -18,7 +18,8 @@ namespace {
 constexpr Nanos kLongestTurn = 300us;
 
 // Offline, a slab is taken from another thread only once it could have run for this long. One that is merely
-// between two windows would run no sooner elsewhere, and would leave its cache behind.
+// between two windows would run no sooner elsewhere, and would leave its cache behind. In a lull its
+// thread sleeps, so it is taken at once.
 constexpr Nanos kLeftAlone = 20us;
 
 // For a microsecond or two. A thread that looks for work without a break slows its SMT sibling.
@@ -122,7 +123,7 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
   SlabSight seen{task.due(), runs_windows() && task.owner() == setup_.number, task.is_held()};
-  if (setup_.clock == nullptr && !seen.is_own) {
+  if (setup_.clock == nullptr && !seen.is_own && !is_in_lull_) {
     const auto now = std::chrono::steady_clock::now();
     if (seen.is_taken || seen.due != slabs_[slab].due || seen.due > low_watermark_) left_since_[slab] = now;
     seen.is_taken |= now - left_since_[slab] < kLeftAlone;
