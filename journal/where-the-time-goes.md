@@ -53,3 +53,4 @@ On Mainsail the last host had more work: with slack the busiest was 70 to 77% bu
 ## After the cut by traffic, and with a lead
 
 **The question.** What do constant slack, larger frames and the cut by traffic gain between machines, and does a lead keep real packets on time there?
+A second question came from the first trials: why does the feed to the front's host stop for up to a second?
