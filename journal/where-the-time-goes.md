@@ -76,7 +76,7 @@ The last commit had constant parking, larger frames, the cut by traffic, and slo
 | The busiest host sent, Gbit/s | 0.7 to 0.9 | 0.7 to 0.8 | 0.6 to 0.9 | 0.2 to 0.5 |
 | Share of the waiting that was for one host | 18 to 26% | 33 to 52% | 30 to 42% | 41 to 72% |
 
-Mainsail is within 1.5 times its limit in two runs of three. In the first, hosts waited for link state for 5% of their time, and the others waited for them, which is the sign of the stall below. Halyard takes 2.2 to 2.6 times its limit.
+Mainsail is within 1.5 times its limit in two runs of three. In the first, one host waited 3.6 s for the next slot's routes, as below. Halyard takes 2.2 to 2.6 times its limit.
 
 The commit before slow slots began early, c53b8eb5, ran at a noisier hour:
 
