@@ -28,8 +28,7 @@ inline auto fields(BucketSample& r) {
                   r.queue_full, r.own_packets, r.backlog, r.is_own_link);
 }
 inline auto fields(LumpError& r) {
-  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.drops, r.undue_drops,
-                  r.by_spacing);
+  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.drops, r.wrong_fates);
 }
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);

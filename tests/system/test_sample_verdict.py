@@ -81,6 +81,19 @@ def test_a_run_knows_what_lumps_add_to_the_wait_along_five_links(skein, mbps, st
     assert estimate(sampled)["wait_ns"] == pytest.approx(off, rel=0.35, abs=MS / 10)
 
 
+def test_a_run_is_late_if_chance_has_moved_a_long_queue(skein):
+    """On average lumps change little there, but in any one run they do."""
+    settings = ring(0, duration="1.5 s", isl={"rate": "1 Gbit/s", "queue": "200 ms"})
+    settings["traffic"][0] |= {"rate": "2.5 Gbit/s", "size": "1200 B", "start": "1 s", "stop": "1.06 s"}
+    packets = stream("e0", "e5", MS // 10, 1100 * MS, bytes=100)[10_000:]
+    offs = []
+    for seed in 1, 2, 3:
+        settings["seed"] = seed
+        sampled = send(skein, settings | {"background": {"sample": 0.1}}, packets, expect=LATE)
+        offs.append(abs(mean_wait_ns(sampled) - mean_wait_ns(send(skein, settings, packets))))
+    assert MS / 2 < max(offs) < 3 * estimate(sampled)["wait_ns"]
+
+
 def test_the_sampled_packets_own_delay_is_judged_too(skein):
     result = skein.run(five_links(96, background={"sample": 0.2}), "--offline", expect=LATE)
     whole = skein.run(five_links(96), "--offline").summary["synthetic"]
@@ -98,7 +111,7 @@ def test_two_events_that_shorten_a_queue_together_make_the_run_late(skein):
     sampled = send(skein, settings | {"background": {"sample": 0.25}}, CALL, expect=LATE)
     off = loss(sampled.summary["real"]) - loss(send(skein, settings, CALL).summary["real"])
     assert off > 0.01
-    assert estimate(sampled)["loss"] == pytest.approx(off, rel=0.6)
+    assert estimate(sampled)["loss"] > off
 
 
 def beside_users(mbps, users):
