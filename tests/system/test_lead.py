@@ -5,7 +5,7 @@ import random
 import statistics
 
 import pytest
-from harness.lead_cases import MS, RINGS, ring_packets, ring_settings
+from harness.lead_cases import MS, RINGS, Ring, ring_packets, ring_settings
 from support.program import BAD_INPUT, LATE, VALID
 
 SPAN = range(100 * MS, 2900 * MS)
@@ -95,6 +95,33 @@ def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_mode
         wait, loss = figures(exact, sender)
         assert wait > 5
         assert figures(ahead, sender) == (pytest.approx(wait, abs=0.15), pytest.approx(loss, abs=1))
+
+
+def behind_cold_links(full, size):
+    """A ring whose links have 400 Mbit/s, and a flow that goes with the background to a bucket at 110%."""
+    ring = Ring([3] if full == "link" else [], [(0, 5, 1)], [(0, 5)])
+    settings = ring_settings(ring, 105, real_mbps=25, size=size)
+    settings["isl"]["rate"] = "400 Mbit/s"
+    if full == "satellite":
+        settings["events"] = [{"at": "0 s", "node": "r/0/3", "rate": "100 Mbit/s"}]
+    return ring, settings, [(sent, a, b, 500) for sent, a, b, _ in ring_packets(ring, 15, SPAN, seed=1)]
+
+
+@pytest.mark.parametrize("full, size", [("link", "300 B"), ("satellite", "64 B")])
+def test_a_packet_keeps_the_gap_that_it_makes_on_its_way_to_a_full_queue(skein, full, size):
+    ring, settings, packets = behind_cold_links(full, size)
+    wait, loss = figures(run(skein, settings, packets, {}), "e0")
+    ahead = run(skein, settings, packets, listed(ring))
+    assert wait > 10 and figures(ahead, "e0") == (pytest.approx(wait, abs=0.1), pytest.approx(loss, abs=0.3))
+    assert ahead.summary["real"]["rough"] == 0
+
+
+def test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt(skein):
+    _, settings, packets = behind_cold_links("satellite", "64 B")
+    rows = run(skein, settings, packets, LEAD, expect=LATE).packets
+    early = [row for row in rows if row["sent_ns"] < 500 * MS]
+    assert all(bool(row["rough"]) == (row["fate"] != "delivered") for row in early)
+    assert not any(row["rough"] for row in rows if row["sent_ns"] > 800 * MS)
 
 
 def test_a_short_queue_drops_packets_at_a_moderate_load(skein):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/huge_array.hh"
+#include "dataplane/front/missing_gap.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -102,7 +103,10 @@ void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
   own = std::max(own, busy_until);
-  (from == to ? cold_satellites_[index_of(from)] : cold_link(link)).note_summary(now);
+  if (from == to) return cold_satellites_[index_of(from)].note_summary(now);
+  // Packets come to a link as they leave its satellite's bucket.
+  const TickTime leaves = my_.buckets.routers()[index_of(from)].busy_until;
+  cold_link(link).note_summary(leaves == kBarred || leaves < now ? now : from_ticks(leaves));
 }
 
 void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys) {
@@ -172,6 +176,7 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
   note_rough(packet, is_disturbed(my_.arrivals.now()));
+  note_rough(packet, lacks_gap(my_.network, *epoch_->slot, *hot_, packet.entry, from));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {

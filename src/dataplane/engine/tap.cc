@@ -10,25 +10,35 @@ void Tap::adopt(const Epoch& epoch) {
   const Slot& slot = *epoch.slot;
   const HotBuckets& hot = *hot_->buckets;
   for (uint32_t satellite = 0; satellite < hot.satellites.size(); ++satellite)
-    has_hot_router_ |= hot_->routers[satellite] != 0 && buckets_.runs(slot, NodeId{satellite});
+    has_hot_router_ |= hot_->tapped[satellite] != 0 && buckets_.runs(slot, NodeId{satellite});
   for (uint32_t uplink = slot.first_link[hot.satellites.size()]; uplink < hot.links.size(); ++uplink)
-    has_hot_router_ |= hot.links[uplink] != 0 && buckets_.runs(slot, slot.links[uplink].to);
+    has_hot_router_ |=
+        (hot.links[uplink] | hot.approaches[uplink]) != 0 && buckets_.runs(slot, slot.links[uplink].to);
 }
 
-bool Tap::meets_hot_bucket(const Packet& packet) const {
+// Here, or at the end of approaches alone.
+bool Tap::meets_hot_bucket(const Packet& packet) {
   const HotBuckets& hot = *hot_->buckets;
   const Slot& slot = *epoch_->slot;
-  const uint32_t router = index_of(packet.course.node());
-  if (router < hot.satellites.size() && hot.satellites[router] != 0) return true;
-  const uint8_t port = slot.routes.port(packet.course.node(), packet.course.column(), keys_.of(packet));
-  return port < RouteTable::kHere && hot.links[slot.first_link[router] + port] != 0;
+  NodeId at = packet.course.node();
+  for (uint32_t hops = 0; hops < kMaxHops; ++hops) {
+    const uint32_t router = index_of(at);
+    if (router < hot.satellites.size() && hot.satellites[router] != 0) return true;
+    const uint8_t port = slot.routes.port(at, packet.course.column(), keys_.of(packet));
+    if (port >= RouteTable::kHere) return false;
+    const uint32_t link = slot.first_link[router] + port;
+    if (hot.links[link] != 0) return true;
+    if (hot.approaches[link] == 0 || (hops == 0 && budget_.hops_for(packet.course) == 1)) return false;
+    at = slot.links[link].to;
+  }
+  return false;
 }
 
 // The loops are apart so that their cache misses overlap.
 void Tap::copy(std::span<const Packet> due, RunTime window_start) {
   if (!has_hot_router_) return;
   if (near_.size() < due.size()) near_.resize(2 * due.size());
-  const uint8_t* const is_hot = hot_->routers.data();
+  const uint8_t* const is_hot = hot_->tapped.data();
   const Packet** end = near_.data();
   for (const Packet& packet : due) {
     *end = &packet;
@@ -75,6 +85,10 @@ void Tap::summarise(RunTime now) {
   buckets_.show_busy_after(noticeable, [&](NodeId router, uint32_t link, TickTime busy_until) {
     const bool is_own = link == kNoSuchLink;
     if ((is_own ? hot.satellites[index_of(router)] : hot.links[link]) != 0) return;
+    // A link is booked from when its packets will leave their satellite's bucket. That part is no backlog.
+    const TickTime starts = buckets_.routers()[index_of(router)].busy_until;
+    if (!is_own && busy_until != kBarred && starts != kBarred && busy_until <= starts + kNoticeableWait)
+      return;
     page_->summaries.push_back({router, is_own ? router : epoch_->slot->links[link].to,
                                 busy_until == kBarred ? noticeable : busy_until});
   });

@@ -29,7 +29,7 @@ class Tap {
   void publish() { lead_.feed.note_written(buckets_.worker(), page_start_); }
 
  private:
-  bool meets_hot_bucket(const Packet& packet) const;
+  bool meets_hot_bucket(const Packet& packet);
   void summarise(RunTime now);
 
   Lead& lead_;

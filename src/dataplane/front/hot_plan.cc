@@ -73,7 +73,11 @@ void HotPlan::choose(const Epoch& epoch) {
     for (size_t link = 0; link < buckets->links.size(); ++link) {
       if (buckets->links[link] != 0) routers[index_of(epoch.slot->links[link].from)] = 1;
     }
-    set = std::make_shared<HotSet>(HotSet{std::move(buckets), std::move(routers)});
+    std::vector<uint8_t> tapped = routers;
+    for (size_t link = 0; link < buckets->approaches.size(); ++link) {
+      if (buckets->approaches[link] != 0) tapped[index_of(epoch.slot->links[link].from)] = 1;
+    }
+    set = std::make_shared<HotSet>(HotSet{std::move(buckets), std::move(routers), std::move(tapped)});
   }
   ring_[number % ring_.size()] = std::move(set);
   cursor_.move_to(epoch.start);

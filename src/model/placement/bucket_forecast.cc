@@ -71,14 +71,20 @@ void BucketForecast::update(const Slot& slot, RunTime start, RunTime end) {
   });
 }
 
-double BucketForecast::hops_through(std::span<const uint8_t> is_chosen, bool to_ends) const {
+double BucketForecast::hops_through(std::span<const uint8_t> is_chosen, std::span<const uint8_t> approaches,
+                                    bool to_ends) const {
   to_ends |= has_forks_;
-  std::vector<uint32_t> counted(samples_.size());  // Each one's hops before this have been, or 0 if none.
+  std::vector<uint32_t> counted(samples_.size());     // Each one's hops before this have been, or 0 if none.
+  std::vector<uint32_t> approached(samples_.size());  // Over so many links in a row.
   double sum = 0;
   for (const auto& [sample, bucket, hop] : passages_) {
-    if (is_chosen[bucket] == 0 && (!to_ends || counted[sample] == 0)) continue;
+    if (is_chosen[bucket] == 0 && (!to_ends || counted[sample] == 0)) {
+      if (bucket >= network_.satellites())
+        approached[sample] = approaches[bucket - network_.satellites()] != 0 ? approached[sample] + 1 : 0;
+      continue;
+    }
     const uint32_t before = std::exchange(counted[sample], hop + 1);
-    sum += samples_[sample].packets_per_s * (before == 0 ? 1 : hop + 1 - before);
+    sum += samples_[sample].packets_per_s * (before == 0 ? approached[sample] + 1 : hop + 1 - before);
   }
   return sum;
 }

@@ -37,8 +37,10 @@ class BucketForecast {
   std::span<const Passage> passages() const { return passages_; }
   size_t samples() const { return samples_.size(); }
   // The hops that packets take in a second from the first of these buckets on their way to the last. With
-  // `to_ends`, or where routes fork, it is to the way's end.
-  double hops_through(std::span<const uint8_t> is_chosen, bool to_ends = false) const;
+  // `to_ends`, or where routes fork, it is to the way's end. The `approaches`, by link, count if a packet
+  // takes only those up to its first.
+  double hops_through(std::span<const uint8_t> is_chosen, std::span<const uint8_t> approaches,
+                      bool to_ends = false) const;
 
  private:
   const Network& network_;

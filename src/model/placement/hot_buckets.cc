@@ -72,7 +72,8 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
   carry_over(*epoch.slot);
 
   HotBuckets chosen;
-  const Marks is_hot = is_all_hot_ ? Marks(hot_until_.size(), 1) : fit_front(epoch, chosen.shed);
+  chosen.approaches.resize(epoch.slot->links.size());
+  const Marks is_hot = is_all_hot_ ? Marks(hot_until_.size(), 1) : fit_front(epoch, chosen);
   for (uint32_t bucket = 0; bucket < is_hot.size(); ++bucket) {
     const Limiter limiter = limiter_of(epoch, bucket);
     if (is_hot[bucket] != 0) {
@@ -84,9 +85,10 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
     (is_satellite ? chosen.satellite_loads : chosen.link_loads)
         .push_back(static_cast<float>(std::min(offer_to(bucket).bps / limiter.rate_bps(), kMostLoad)));
   }
+  std::ranges::transform(chosen.approaches, chosen.links, chosen.approaches.begin(), std::greater{});
   // A slot's planned end is used, since a change may be known to the run sooner than to its replay.
   chosen.carries_to_ends = epoch.end > epoch.slot->end - kLongestFlight &&
-                           forecast_.hops_through(is_hot, true) <= kMostFrontHops / 4;
+                           forecast_.hops_through(is_hot, chosen.approaches, true) <= kMostFrontHops / 4;
   if (last_ == nullptr || *last_ != chosen) last_ = std::make_shared<const HotBuckets>(std::move(chosen));
   return last_;
 }
@@ -116,10 +118,8 @@ bool HotChooser::may_fill(const Offer& offer, double real_bps, const Limiter& li
   return may_hold(limiter.queue, offer, real_bps, rate_bps);
 }
 
-HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, bool with_pairs_rates) const {
+HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, std::span<const float> real_bps) const {
   Marks is_hot(hot_until_.size());
-  const std::vector<float> real_bps =
-      with_pairs_rates ? paths_.most_bps(epoch) : std::vector<float>(is_hot.size());
   const Offer& unseen = forecast_.unseen();
   std::vector<std::pair<double, uint32_t>> waits;
   for (const auto& [pair, way] : paths_.ways()) {
@@ -146,6 +146,26 @@ HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, bool with_pairs_
   return is_hot;
 }
 
+HotChooser::Marks HotChooser::find_approaches(const Epoch& epoch, std::span<const float> real_bps) const {
+  const auto may_drop = [&](uint32_t bucket) {
+    const Offer offer = offer_to(bucket);
+    return offer.bps > 0 && may_fill(offer, real_bps[bucket], limiter_of(epoch, bucket));
+  };
+  Marks approaches(epoch.slot->links.size());
+  for (const auto& [pair, way] : paths_.ways()) {
+    for (const std::vector<uint32_t>& links : way.walks) {
+      bool is_ahead = false;
+      for (size_t at = links.size(); at-- > 0;) {
+        const NodeId to = epoch.slot->links[links[at]].to;
+        is_ahead = is_ahead || (network_.is_satellite(to) && may_drop(index_of(to)));
+        if (is_ahead) approaches[links[at]] = 1;
+        is_ahead = is_ahead || may_drop(bucket_of_link(network_, links[at]));
+      }
+    }
+  }
+  return approaches;
+}
+
 // Those that the background alone may fill.
 HotChooser::Marks HotChooser::find_busy(const Epoch& epoch) const {
   Marks is_busy(hot_until_.size());
@@ -170,20 +190,24 @@ HotChooser::Marks HotChooser::keep_between(const Epoch& epoch, const Marks& on_p
 }
 
 // Without a list of pairs, any busy bucket may be on a new pair's path. If the front has no room for all,
-// those go first. Then go the ones that only real load could fill, which a cold bucket notices, and last the
-// rest. Of each kind the busiest goes first.
-HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, std::vector<uint32_t>& shed) const {
-  Marks on_paths = find_on_paths(epoch, true);
+// those go first. Then go the approaches, then the buckets that only real load could fill, which a cold
+// bucket notices, and last the rest. Of each kind the busiest goes first.
+HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, HotBuckets& chosen) const {
+  const std::vector<float> real_bps = paths_.most_bps(epoch);
+  Marks on_paths = find_on_paths(epoch, real_bps);
+  chosen.approaches = find_approaches(epoch, real_bps);
   const auto with_paths = [&](Marks others) {
     std::ranges::transform(others, on_paths, others.begin(), std::bit_or{});
     return others;
   };
-  const auto fits = [&](const Marks& is_hot) { return forecast_.hops_through(is_hot) <= kMostFrontHops; };
+  const auto fits = [&](const Marks& is_hot) {
+    return forecast_.hops_through(is_hot, chosen.approaches) <= kMostFrontHops;
+  };
   const Marks is_busy = find_busy(epoch);
   if (network_.scenario().talking_pairs.empty()) {
     if (Marks all = with_paths(is_busy); fits(all)) return all;
   }
-  const Marks by_itself = find_on_paths(epoch, false);
+  const Marks by_itself = find_on_paths(epoch, std::vector<float>(real_bps.size()));
   std::array<std::vector<std::pair<float, uint32_t>>, 2> kinds;
   for (uint32_t bucket = 0; bucket < on_paths.size(); ++bucket) {
     if (on_paths[bucket] != 0)
@@ -194,15 +218,19 @@ HotChooser::Marks HotChooser::fit_front(const Epoch& epoch, std::vector<uint32_t
     // That search is slow, and cannot help if these alone are too many.
     if (fits(on_paths)) {
       if (Marks needed = with_paths(keep_between(epoch, on_paths, is_busy)); fits(needed)) {
-        std::ranges::sort(shed);
+        std::ranges::sort(chosen.shed);
         return needed;
       }
+    }
+    if (std::ranges::count(chosen.approaches, 1) != 0) {
+      std::ranges::fill(chosen.approaches, 0);
+      continue;
     }
     auto& kind = kinds[kinds[0].empty() ? 1 : 0];
     for (const size_t kept = kind.size() * 3 / 4; kind.size() > kept; kind.pop_back()) {
       const uint32_t bucket = kind.back().second;
       on_paths[bucket] = 0;
-      if (by_itself[bucket] != 0) shed.push_back(bucket);
+      if (by_itself[bucket] != 0) chosen.shed.push_back(bucket);
     }
   }
 }

@@ -20,6 +20,9 @@ inline constexpr double kMostFrontHops = 20e6;
 struct HotBuckets {
   std::vector<uint8_t> satellites, links;          // 1 if hot.
   std::vector<float> satellite_loads, link_loads;  // Forecast background, as a share of the rate. Under 1.
+  // 1 for each cold link that a pair takes towards a bucket that may fill. Nothing passes a packet on a link,
+  // so it makes a gap in the background that goes with it, and a full queue drains in that gap.
+  std::vector<uint8_t> approaches;
   std::vector<uint32_t>
       shed;  // In order: those that their own background needs hot, with no room in the front.
   // Copies go on past their last hot bucket. Near a slot's end that is more exact, as new routes may lead
@@ -49,10 +52,11 @@ class HotChooser {
   Offer offer_to(uint32_t bucket) const;
   bool is_managed(const Epoch& epoch, uint32_t bucket) const;
   bool may_fill(const Offer& offer, double real_bps, const Limiter& limiter) const;
-  Marks find_on_paths(const Epoch& epoch, bool with_pairs_rates) const;
+  Marks find_on_paths(const Epoch& epoch, std::span<const float> real_bps) const;
+  Marks find_approaches(const Epoch& epoch, std::span<const float> real_bps) const;
   Marks find_busy(const Epoch& epoch) const;
   Marks keep_between(const Epoch& epoch, const Marks& on_paths, Marks is_busy) const;
-  Marks fit_front(const Epoch& epoch, std::vector<uint32_t>& shed) const;
+  Marks fit_front(const Epoch& epoch, HotBuckets& chosen) const;
   void carry_over(const Slot& slot);
 
   const Network& network_;

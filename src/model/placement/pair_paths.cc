@@ -51,13 +51,17 @@ void PairPaths::update(const Epoch& epoch) {
   }
   added_.clear();
   if (epoch.start < slot.start_without_moves + kLongestFlight) return;
-  for (auto& [pair, way] : ways_) way.buckets.resize(way.without_detours);
+  for (auto& [pair, way] : ways_) {
+    way.buckets.resize(way.without_detours);
+    way.walks.resize(way.walks_without_detours);
+  }
 }
 
 void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
   if (network_.meet_on_ground(pair.from, pair.to)) return;
   const std::vector<NodeId> routers_before = std::exchange(way.routers, {});
   way.buckets.clear();
+  way.walks.clear();
   const auto walk_from = [&](NodeId first, std::vector<NodeId>& passed) {
     for (uint64_t flow = 0; flow < (slot.routes.forks == nullptr ? 1 : kFlowsOfPair); ++flow) {
       const RouteWalk walk = walk_route(network_, slot, first, pair.to, SplitKey{flow});
@@ -66,11 +70,13 @@ void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
         if (network_.is_satellite(router)) add_once(way.buckets, index_of(router));
       }
       for (const uint32_t link : walk.links) add_once(way.buckets, bucket_of_link(network_, link));
+      add_once(way.walks, walk.links);
     }
   };
   if (const NodeId first = first_router(network_, slot, pair.from, pair.to); first != kNoNode)
     walk_from(first, way.routers);
   way.without_detours = way.buckets.size();
+  way.walks_without_detours = way.walks.size();
   std::vector<NodeId> passed = way.routers;
   for (const NodeId router : routers_before) {
     if (std::ranges::find(passed, router) == passed.end()) walk_from(router, passed);

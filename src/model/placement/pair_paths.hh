@@ -28,6 +28,8 @@ class PairPaths {
     std::vector<NodeId> routers;    // On its routes in this slot.
     std::vector<uint32_t> buckets;  // Those routes', and then the detours'. None is there twice.
     size_t without_detours = 0;
+    std::vector<std::vector<uint32_t>> walks;  // The links of each route in order, and then each detour's.
+    size_t walks_without_detours = 0;
     bool is_listed = false;
     float seen_bps = 0;
   };

@@ -32,11 +32,14 @@ class HotRing {
       pairs.push_back({{node(network_, from), node(network_, to)}, mbps * 1e6F});
     builder_.build_next(epoch_);
     last = chooser_.choose(epoch_, pairs);
-    Links hot;
+    return marked(last->links);
+  }
+  Links marked(const std::vector<uint8_t>& by_link) const {
+    Links found;
     for (uint32_t from = 0; from < 23; ++from) {
-      if (last->links[link_from(from)] != 0) hot.push_back(from);
+      if (by_link[link_from(from)] != 0) found.push_back(from);
     }
-    return hot;
+    return found;
   }
   uint32_t link_from(uint32_t from) const { return epoch_.slot->find_link(NodeId{from}, NodeId{from + 1}); }
 
@@ -92,6 +95,14 @@ TEST(HotBuckets, CountTheMostThatAPairHasSent) {
   EXPECT_THAT(ring.next({{"e0", "e5", 3}}), IsEmpty());
   EXPECT_THAT(ring.next({{"e1", "e5", 3}}), ElementsAre(4));
   EXPECT_THAT(ring.next({{"e0", "e7", 6}, {"e0", "e7", 1}}), ElementsAre(4, 6));
+}
+
+TEST(HotBuckets, AreApproachedOverTheColdLinksOfAPairBeforeAFullOne) {
+  HotRing ring{load(0, 7, 10) + load(2, 3, 90) + load(4, 5, 90)};
+  EXPECT_THAT(ring.next({{"e0", "e2"}, {"e5", "e7"}}), ElementsAre(2, 4));
+  EXPECT_THAT(ring.marked(ring.last->approaches), IsEmpty());
+  ring.next({{"e1", "e7"}});
+  EXPECT_THAT(ring.marked(ring.last->approaches), ElementsAre(1, 3));
 }
 
 TEST(HotBuckets, CountEachListedSendersLinkOnce) {
