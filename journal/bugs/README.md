@@ -131,6 +131,7 @@ None.
 - [A dead host's queue went on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
+- [A NAT hid a lost packet, and a `tc` queue hid a SYN](nat-and-queue-hid-a-wrong-answer.md)
 - [Under `nat`, some packets for a device that was down were `delivered`](delivered-through-nat-to-a-device-that-is-down.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
