@@ -92,3 +92,7 @@ Its close counts only beside a reset, since a dialler that gives up closes it to
 - **A lost host may have been the furthest ahead,** since nobody waits for a front's host with no satellites. Its pages would then have been read under a sky that the log had since changed. The log now changes nothing before the last page that has come. This was found by reading, and not seen.
 - **A move of planes changed real packets' rows,** in 30 of 40 worlds, so a replay would have differed. A move starts a slot, and the front renewed copies' budgets, pairs' detours and its cold buckets at every slot's start. Those rules now skip a slot that starts only for a move, and none of the 40 differs. No offline run with real packets moves planes, so the comparisons above could not see it. One real-time run on three hosts with a move then equalled its replay.
 - **Slack with load along a path** lost a host in 22 of 22 random worlds, with a lead or without. Such a packet went to its keeper's host without being parked. The first eight seeds that were tried had no such load with slack.
+
+## Why the feed stops
+
+**The question for eight guests.** On local hosts a lead of 4 s stays whole, so slots are not the cause. The guests' waits for each other come in steps of 0.2 s, which is TCP's least time-out. Is it a connection that stands still, and if so why?
