@@ -94,7 +94,7 @@ struct Engine::Parts {
         watermarks(setup.threads.slabs(), setup.placement.hosts),
         mover({setup, pools, buckets, managed_queues, downlinks, transit, exchange, real_exits, border}),
         uplink_mover(setup, exchange, watermarks, transit) {
-    if (setup.threads.hurries) priority.emplace();
+    if (given.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
     if (!setup.demand.connections().empty())

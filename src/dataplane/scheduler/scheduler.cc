@@ -207,7 +207,7 @@ void SchedulerThread::rest(const Sight& sight) {
   if (setup_.clock == nullptr) {
     for (Task* const task : tasks_) task->try_turn(now, setup_.number);
     rested_at_ = now;
-    return wait_for_others();
+    return setup_.plan.dozes ? sleep_for(kLateAfter / 2) : wait_for_others();
   }
   if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
   if (stands_by_) return sleep_for(kLateAfter / 2);

@@ -27,6 +27,9 @@ constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
+int knob(const char* name, int usual) { const char* v = getenv(name); return v ? atoi(v) : usual; } // TRIAL
+// They only follow the flows and take the feed in.
+#define kWorkersBesideFront unsigned(knob("SK_BESIDE", 2))
 
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
@@ -83,7 +86,7 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   const Cores own = pinned ? request.cores : allowed_cores();
   if (!pinned) {
     if ((request.offline && !request.has_network) || own.size() != cores_of(request)) return;
-    const bool takes_machine = may_fill || plan.threads() > own.size() / 2;
+    const bool takes_machine = may_fill || plan.is_fed_by_network || plan.threads() > own.size() / 2;
     if (!takes_machine && (!has_edge || own.size() < plan.threads() + kLeastLeft)) return;
     if (!takes_machine) plan.may_move_to = own;
   }
@@ -92,10 +95,11 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   plan.other_cores = std::move(shares.shared);
 }
 
-// Among busy applications a builder can get an eighth of a core: see journal/a-core-for-the-builder.md.
+// Among busy applications a builder can get a fiftieth of a core: see journal/a-core-for-the-builder.md.
 void keep_builders_cores(ThreadPlan& plan, const Network& network) {
   const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
-  if (has_slow_slots && plan.may_move_to.empty() && plan.other_cores.size() >= size_t{2} * plan.builders)
+  if ((has_slow_slots || network.scenario().background.has_lead()) && plan.may_move_to.empty() &&
+      plan.other_cores.size() >= size_t{2} * plan.builders)
     plan.kept_cores.assign(plan.other_cores.end() - plan.builders, plan.other_cores.end());
 }
 
@@ -107,12 +111,14 @@ ThreadPlan ThreadPlan::of_background() const {
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
   plan.keeps_time = false;
   plan.name = "skein-ahead";
+  if (is_fed_by_network) plan.nap = kWindow, plan.hurries = false;
   return plan;
 }
 
 ThreadPlan ThreadPlan::of_front() const {
   ThreadPlan plan = *this;
   plan.workers = 1;
+  plan.dozes = false;
   plan.io_threads = std::max(io_threads, 1U) - 1 + lent_cores;
   plan.own_cores.erase(plan.own_cores.begin(),
                        plan.own_cores.begin() + std::ssize(of_background().own_cores));
@@ -150,7 +156,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
                                most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
   const unsigned front_threads = has_lead && !request.follows_front ? 1 : 0;
   plan.most_workers =
-      std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, request.most_workers);
+      std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U,
+                 request.has_only_front ? kWorkersBesideFront : kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
     return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
@@ -188,7 +195,12 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
       std::min(is_heavy ? std::max(steered_threads, kMostUnsteered) : edge_threads - 1, room);
   plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / edge_hosts, cores) : 1;
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
-  const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
+  plan.is_fed_by_network = has_lead && has_edge && request.has_network;
+  plan.dozes = request.has_only_front && knob("SK_DOZE", 1);
+  // The network needs cores too, and takes them from whichever threads leave theirs idle.
+  const unsigned for_tasks = plan.is_fed_by_network && !pinned
+                                 ? std::min(std::max(plan.edge_shares, set_aside), std::max(room, 2U) - 1)
+                                 : std::max(plan.edge_shares, set_aside);
   plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
@@ -202,6 +214,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
+  if (plan.is_fed_by_network && has_room && knob("SK_POLL", 2)) plan.nap = Nanos{0};
 
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
@@ -210,7 +223,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.steers = edge_threads > std::clamp(plan.threads(), 2U, kMostUnsteered);
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill);
-  if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
+  if (plan.is_fed_by_network && knob("SK_POLL", 2) == 1) plan.hurries = false;
+  if (plan.is_fed_by_network && knob("SK_HURRY", 0)) plan.hurries = true;
+  if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores() && !plan.is_fed_by_network)
     plan.lent_cores =
         std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
   plan.polls_if_busy = !plan.own_cores.empty() && is_free;

@@ -40,6 +40,8 @@ struct ThreadPlan {
   bool keeps_time = false;  // The run is in real time.
   bool hurries = false;     // Its threads go ahead of other programs', where the user may ask for that.
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
+  bool is_fed_by_network = false;  // It has the front, and hosts on other machines feed it.
+  bool dozes = false;              // With no clock, a thread with nothing to do sleeps at once.
   bool polls_if_busy = false;  // They stop napping while real packets keep them busy.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
@@ -61,7 +63,7 @@ struct ThreadRequest {
   std::optional<double> network_cores{};  // What the network took of this host's in a rehearsal.
   uint64_t replayed_packets = 0;          // The real ones that an offline run is given, on all hosts.
   bool follows_front = false;             // With a lead, another host has the front and the endpoints.
-  unsigned most_workers = kMaxWorkers;    // Unless `workers` is given.
+  bool has_only_front = false;            // This one has the front, and no satellites.
 };
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,
