@@ -96,3 +96,5 @@ Its close counts only beside a reset, since a dialler that gives up closes it to
 ## Why the feed stops
 
 **The question for eight guests.** On local hosts a lead of 4 s stays whole, so slots are not the cause. The guests' waits for each other come in steps of 0.2 s, which is TCP's least time-out. Is it a connection that stands still, and if so why?
+
+**The next question.** With a core for the builder, does the front keep time there, and should it poll, and go ahead of other programs, on a machine whose cores also carry the network?
