@@ -27,9 +27,8 @@ constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
-int knob(const char* name, int usual) { const char* v = getenv(name); return v ? atoi(v) : usual; } // TRIAL
-// They only follow the flows and take the feed in.
-#define kWorkersBesideFront unsigned(knob("SK_BESIDE", 2))
+// They only follow the flows and take the feed in. One could not keep up: see journal/a-lead-on-hosts.md.
+constexpr unsigned kWorkersBesideFront = 2;
 
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
@@ -66,10 +65,11 @@ unsigned cores_of(const ThreadRequest& request) {
 unsigned reserved_cores(const ThreadRequest& request, unsigned cores, unsigned builders, bool has_edge) {
   const bool pinned = !request.cores.empty();
   const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
-  // Between machines, builders and applications share a quarter, or offline an eighth, with the kernel's
-  // network stack. That is cut down to twice what it was measured to take, and under half a core fits beside
-  // them.
-  unsigned network_cores = request.has_network && !pinned ? cores / (request.offline ? 8 : 4) : 0;
+  // Between machines, builders and applications share a quarter, or with no clock an eighth, with the
+  // kernel's network stack. That is cut down to twice what it was measured to take, and under half a core
+  // fits beside them.
+  const bool has_clock = !request.offline && !request.follows_front;
+  unsigned network_cores = request.has_network && !pinned ? cores / (has_clock ? 4 : 8) : 0;
   if (request.network_cores && builders + app_cores + 2 * *request.network_cores < network_cores)
     network_cores = builders + app_cores + static_cast<unsigned>(std::max(2 * *request.network_cores, 0.0));
   // Offline nothing is late, and a core of their own would be idle whenever the builders are ahead.
@@ -111,7 +111,7 @@ ThreadPlan ThreadPlan::of_background() const {
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
   plan.keeps_time = false;
   plan.name = "skein-ahead";
-  if (is_fed_by_network) plan.nap = kWindow, plan.hurries = false;
+  if (is_fed_by_network) plan.hurries = false;
   return plan;
 }
 
@@ -155,9 +155,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
                                !network.scenario().apps.empty() &&
                                most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
   const unsigned front_threads = has_lead && !request.follows_front ? 1 : 0;
-  plan.most_workers =
-      std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U,
-                 request.has_only_front ? kWorkersBesideFront : kMaxWorkers);
+  plan.most_workers = std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U,
+                                 request.has_only_front ? kWorkersBesideFront : kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
     return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
@@ -196,7 +195,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / edge_hosts, cores) : 1;
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   plan.is_fed_by_network = has_lead && has_edge && request.has_network;
-  plan.dozes = request.has_only_front && knob("SK_DOZE", 1);
+  plan.dozes = request.has_only_front;
   // The network needs cores too, and takes them from whichever threads leave theirs idle.
   const unsigned for_tasks = plan.is_fed_by_network && !pinned
                                  ? std::min(std::max(plan.edge_shares, set_aside), std::max(room, 2U) - 1)
@@ -212,20 +211,17 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;
-  if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
+  if (!request.offline && (pinned || plan.is_fed_by_network || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
-  if (plan.is_fed_by_network && has_room && knob("SK_POLL", 2)) plan.nap = Nanos{0};
 
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
   keep_builders_cores(plan, network);
   plan.steers = edge_threads > std::clamp(plan.threads(), 2U, kMostUnsteered);
-  // Those that nap must not go ahead of whatever carries their frames.
-  plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill);
-  if (plan.is_fed_by_network && knob("SK_POLL", 2) == 1) plan.hurries = false;
-  if (plan.is_fed_by_network && knob("SK_HURRY", 0)) plan.hurries = true;
-  if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores() && !plan.is_fed_by_network)
+  // Those that nap must not go ahead of whatever carries their frames. A front waits for none.
+  plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill || plan.is_fed_by_network);
+  if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
     plan.lent_cores =
         std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
   plan.polls_if_busy = !plan.own_cores.empty() && is_free;

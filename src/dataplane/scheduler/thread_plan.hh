@@ -42,7 +42,7 @@ struct ThreadPlan {
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
   bool is_fed_by_network = false;  // It has the front, and hosts on other machines feed it.
   bool dozes = false;              // With no clock, a thread with nothing to do sleeps at once.
-  bool polls_if_busy = false;  // They stop napping while real packets keep them busy.
+  bool polls_if_busy = false;      // They stop napping while real packets keep them busy.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
   Nanos stagger{};        // How much later each host builds an epoch than the one before it.

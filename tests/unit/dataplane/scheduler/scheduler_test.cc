@@ -260,6 +260,21 @@ Network with_endpoints(unsigned endpoints, const std::vector<std::string>& setti
   return Network{scenario_from_toml(toml, {settings})};
 }
 
+TEST(ThreadPlan, AFrontThatOtherMachinesFeedLeavesCoresToItsBuilderAndToApplications) {
+  const Network network = with_endpoints(40, {"background.lead=2s"});
+  const ThreadPlan plan = plan_threads(network, Demand{network}, {.hosts = 8},
+                                       {.free_cores = 8, .has_network = true, .has_only_front = true});
+  EXPECT_LE(plan.threads(), 4U);
+  EXPECT_GE(plan.of_front().threads(), 2U);
+
+  const ThreadPlan pinned =
+      plan_threads(network, Demand{network}, {.hosts = 8},
+                   {.cores = parse_cores("1-16"), .has_network = true, .has_only_front = true});
+  EXPECT_EQ(pinned.kept_cores.size(), 1);
+  EXPECT_TRUE(pinned.of_front().hurries);
+  EXPECT_FALSE(pinned.of_background().hurries);
+}
+
 TEST(ThreadPlan, LeavesTheNetworkTwiceWhatItTookUpToAQuarterOfTheCores) {
   const Network network{scenario_from_toml(R"(
     shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }]
