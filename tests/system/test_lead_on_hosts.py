@@ -123,7 +123,7 @@ def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     hosts.signal(others, signal.SIGCONT)
     hosts.skein("stop", *hosts.options)
     result = run.result()
-    assert result.hosts[front]["waits"]["least_lead_left_ns"] < 9500 * MS
+    assert 0 < result.hosts[front]["waits"]["least_lead_left_ns"] < 9500 * MS
     assert not any(name in reason for name in others for reason in result.summary["reasons"])
     assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
@@ -144,6 +144,7 @@ def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background)
     hosts = machines(3)
     run, front = start_pings(hosts, "4 s", background)
     victim = next(name for name in hosts.names if name != front)
+    before = wait_until(lambda: status(hosts)["real"]["delivered"], "the pings")
     hosts.signal([victim], signal.SIGSTOP)
     wait_until(lambda: f"lost {victim}" in hosts.hosts[front].output, "the loss")
     hosts.kill([victim])
@@ -152,6 +153,8 @@ def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background)
     result = stop_after(hosts, run, back / 1e9 + 2)
     assert result.lost_hosts == {victim}
     assert all(row["fate"] == "delivered" or row["detail"] for row in result.packets)
+    earliest = sorted(delivered(result, 0), key=lambda row: row["due_ns"])[:before]
+    assert {bool(row["rough"]) for row in earliest} == {False}
     # The others go on for a lookahead and the slack past what they last heard.
     assert all(row["rough"] for row in delivered(result, lost + 100 * MS, back + 100 * MS))
     assert {bool(row["rough"]) for row in delivered(result, back + 200 * MS)} == {False}
@@ -190,6 +193,19 @@ def test_the_others_finish_when_the_fronts_host_dies(machines, options):
     result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 2)
     assert result.lost_hosts == {front}
     assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
+
+
+@pytest.mark.faults
+@pytest.mark.no_moves
+def test_an_offline_run_outlives_a_host_without_the_front(machines):
+    hosts = machines(3)
+    hosts.start()
+    settings = scenario(duration="24 h", background={"lead": "100 ms"}, **background_load())
+    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    front = hosts.skein.wait_for_run_time(run, 1, *hosts.options)["front_host"]
+    victim = next(name for name in hosts.names if name != front)
+    hosts.kill([victim])
+    assert stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 3).lost_hosts == {victim}
 
 
 @pytest.mark.parametrize("seed", range(300, 306))
