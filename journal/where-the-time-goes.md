@@ -112,3 +112,7 @@ In the last, workers had work for 20% of the time, and machines were 65% idle. T
 - **Halyard's crossings.** A packet crosses 0.53 times, and takes 350 to 370 ns of workers' time, against 245 alone.
 - **Uneven hosts.** The busiest has work for about 85% of the time and the least for 65%, since a cut follows speeds that are 2 s old.
 - **Mainsail's slow slot** still cost one run in three nearly half its time.
+
+## With a core for the front's builder
+
+**The question.** [The feed no longer stops](a-lead-on-hosts.md#why-the-feed-stopped), but at scale 3 the background barely kept pace, at about half of its offline rate. What do the workers' cores do on guests, how much does more slack give, and what does Mainsail's builder wait for?
