@@ -116,3 +116,23 @@ In the last, workers had work for 20% of the time, and machines were 65% idle. T
 ## With a core for the front's builder
 
 **The question.** [The feed no longer stops](a-lead-on-hosts.md#why-the-feed-stopped), but at scale 3 the background barely kept pace, at about half of its offline rate. What do the workers' cores do on guests, how much does more slack give, and what does Mainsail's builder wait for?
+
+Eight guests ran b3efaffc, with the method above, one run each and seed 1. Alone, a guest carried 24 to 31 M packets a second of Halyard (mean 28.1).
+
+| | Halyard at 6, offline, 20 ms | 100 ms | At 4, in real time, 20 ms | Mainsail at 0.5, offline, 20 ms |
+|---|---|---|---|---|
+| Wall time for a second of the run, s | 1.07 to 1.36 | 1.26 to 2.26 | 1.07 to 1.30, and once 2.3 | 0.78 to 0.85 |
+| The limit for that, s | 0.52 | 0.52 | 0.40, on seven | Not measured |
+| The mean host's workers had work for, s | 0.80 | 0.94 | 0.69 | 0.63 |
+| The busiest host's | 0.86 to 1.06 | 1.02 to 1.24 | 0.73 to 1.03 | 0.74 to 0.81 |
+| The busiest host waited for others | 5 to 25% | 0 to 15% | 4 to 10% | Almost never |
+| M packets a second | 95 | 81 | About 68, after the start | 194 |
+
+On one of Halyard's hosts, of all eight cores' time: hops, their sort and births took about 30%, crossings 11%, the workers' system calls 7%, the tunnel 3% and link state 3%. The cores were halted for 24%.
+
+- **At 20 ms the network is the limit.** Even the busiest host waits. Under load a round trip through the tunnel took up to 18 ms, and a frame's step and patience take 7 more.
+- **At 100 ms the busiest host is.** That run lost one host: it had 1.4 cores stolen, and relief took all its satellites, although the cut by speed had already adapted.
+- **Under a lead the cut was fixed** by one rehearsal's speeds, so hosts differed by up to two to one. In the second in which the pairs were learnt, one host stood for about 0.8 s, probably choosing hot buckets.
+- **Mainsail is a clean pipeline** behind its slowest host, which stayed a quarter over the mean, since no slot started. No host waited for its routes in this run.
+
+Mainsail at 0.3 with no applications, or 95 M packets a second, kept its lead of 2 s for 22 s. It was down to 0.63 s after the slot's start.
