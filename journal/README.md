@@ -124,6 +124,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [Slack](slack.md) | Parking packets between hosts, with and without a taper, and where the taper is wrong |
+| [True times](true-times.md) | Keeping the bursts of slack from real packets, and counting what it may change of the rest |
 | [Speed with slack](speed-with-slack.md) | Where a host with slack spends its time, and what frames, slabs and crossings gained |
 | [No consensus](no-consensus.md) | Why hosts first agreed on nothing after the start |
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |

@@ -53,12 +53,13 @@ inline auto fields(ReleaseCounts& r) {
   return std::tie(r.total, r.early, r.late, r.out_of_order, r.max_late);
 }
 inline auto fields(Totals& r) {
-  static_assert(sizeof(Totals) == 8 * (29 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
+  static_assert(sizeof(Totals) == 8 * (31 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
   return std::tie(r.synthetic, r.real, r.synthetic_hops, r.synthetic_delay_ns, r.synthetic_delay_ns_high,
                   r.synthetic_digest, r.real_late, r.emulator_drops, r.releases, r.synthetic_sent,
                   r.synthetic_received, r.real_sent, r.real_received, r.in_flight, r.real_late_drops,
                   r.real_slipped, r.synthetic_skipped, r.synthetic_looped, r.synthetic_dead_next_hop,
-                  r.real_late_at_endpoints, r.real_late_in_bursts);
+                  r.real_late_at_endpoints, r.real_late_in_bursts, r.synthetic_displaced,
+                  r.synthetic_copied_late);
 }
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }

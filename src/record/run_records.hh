@@ -25,7 +25,7 @@ struct Place {
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
-inline constexpr uint32_t kPartFormat = 9;
+inline constexpr uint32_t kPartFormat = 10;
 
 struct AppPlace {
   // For the controller's program, which runs on the first host that is up.

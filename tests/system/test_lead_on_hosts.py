@@ -30,13 +30,13 @@ def random_case(seed, **background):
     return settings, ahead, packets, {"hosts": draw.choice([2, 3, 4]), "workers": draw.choice([1, 2])}
 
 
-# No copy is parked. Only load along a path, or a move, parks a packet before it is copied.
 @pytest.mark.parametrize(
     "seed, slack", [(0, 0), (1, 0), (2, 0), (13, 0), (166, 0), (3, 20), (4, 1), (13, 100)]
 )
 def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed, slack):
     settings, ahead, packets, layout = random_case(seed, hot="0 %", slack=f"{slack} ms")
-    exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout)
+    exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout, expect=FINISHED)
+    assert all("slack displaced" in reason for reason in spread.summary["reasons"])
     assert real_rows(spread) == real_rows(exact)
     assert spread.table("hops") == exact.table("hops")
 
@@ -58,19 +58,6 @@ def test_with_cold_buckets_and_learnt_pairs_it_equals_one_host(skein, seed):
 def with_hosts(a, v):
     endpoints = [{"name": "a", "lat": 47, "lon": 7, "host": a}, {"name": "v", "gateway": "g", **v}]
     return world(endpoints=endpoints, background={"lead": "100 ms"})
-
-
-@pytest.mark.parametrize("moves, dilation", [(True, 0), (True, 30), (False, 30)])
-def test_packets_are_rough_after_a_move_under_slack(skein, moves, dilation):
-    """The move changes how long synthetic packets are parked, so links get a burst or a gap."""
-    cuts = [{"at": "0 s", "hosts": "0*288 1*288"}, {"at": "500 ms", "hosts": "1*288 0*288"}]
-    background = {"lead": "100 ms", "slack": "20 ms", "cuts": cuts if moves else cuts[:1]}
-    packets = stream("a", "v", 20 * MS, 1500 * MS, start=MS)
-    time = {"dilation": dilation, "epoch": "20 ms"}  # At 30, a regular slot starts with the move.
-    result = send(skein, world(background=background, time=time), packets, hosts=2, expect=FINISHED)
-    rough = [row["sent_ns"] // MS for row in result.packets if row["rough"]]
-    assert rough == (list(range(501, 860, 20)) if moves else [])
-    assert result.summary["verdict"] == ("late" if moves else "valid")
 
 
 def test_every_endpoint_goes_where_one_asks_to_be(skein):

@@ -34,8 +34,7 @@ std::optional<MoveRequest> BalanceWatch::look(std::span<const Progress> hosts,
   if (search_.valid()) return take_found(soonest);
   if (std::exchange(is_urgent_, false)) {
     search_at_once(placement);
-  } else if (moves_freely_ && may_be_cut_again(layout_.network.scenario().background) &&
-             (working_ & ~up) == 0 && soonest >= awaited_until_) {
+  } else if (moves_freely_ && (working_ & ~up) == 0 && soonest >= awaited_until_) {
     search_for_next_cut(placement, soonest);
   }
   return std::nullopt;

@@ -181,8 +181,10 @@ void Dispatcher::route_waiting(const Slot& present, FarPackets<Far>& held) {
 void Dispatcher::park_leaving(const Slot& present) {
   size_t kept = 0;
   for (Leaving& one : leaving_) {
+    Identity& identity = buffers_[one.packet.buffer()];
+    identity.note_parking();
+    fates_.totals.synthetic_displaced += displacement_.is_displaced(identity, one.time, *one.slot) ? 1 : 0;
     one.time += slack_;
-    buffers_[one.packet.buffer()].note_parking();
     if (one.time < present_until_) [[likely]] {
       if (Leaving& place = leaving_[kept++]; &place != &one) place = std::move(one);
     } else {

@@ -6,6 +6,7 @@
 
 #include "base/batch.hh"
 #include "dataplane/engine/census.hh"
+#include "dataplane/engine/displacement.hh"
 #include "dataplane/engine/far_packets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
@@ -173,6 +174,7 @@ class Dispatcher {
   Fates& fates_;
   Post& post_;
   Nanos slack_;
+  Displacement displacement_{setup_.network.scenario(), setup_.demand};
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
   EpochId epoch_{};

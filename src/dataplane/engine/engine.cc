@@ -262,7 +262,7 @@ void Engine::run_ahead(std::vector<Task*> network) {
 bool Engine::is_ahead() const {
   const Feed& feed = parts_->lead->feed;
   const Nanos margin = Feed::kPageSpan + (parts_->feed_port ? 2 * parts_->feed_port->step() : Nanos{0});
-  return feed.written_until() + margin > feed.horizon() ||
+  return feed.written_until() + parts_->lead->open_for + margin > feed.horizon() ||
          std::ranges::any_of(parts_->worker_tasks, &Task::is_broken);
 }
 

@@ -30,20 +30,6 @@ void FrontDesk::adopt(const Epoch& epoch) {
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
   if (epoch.start == epoch.slot->start_without_moves) renumber_links(*epoch.slot);
-  if (epoch.start == epoch.slot->start) note_move(*epoch.slot);
-}
-
-bool FrontDesk::is_disturbed(RunTime time) const {
-  return time < disturbed_until_ || my_.lead.holes.has(time);
-}
-
-// With slack a move changes how long synthetic packets are parked on their way, so links get a burst or a
-// gap. A takeover has its hole.
-void FrontDesk::note_move(const Slot& slot) {
-  constexpr int kMostCrossings = 8;
-  const Nanos slack = my_.network.scenario().background.slack;
-  if (slack > Nanos{0} && slot.moves.gainers != 0 && !my_.lead.holes.has(slot.start))
-    disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
 }
 
 // One that has no backlog has nothing to remember.
@@ -159,7 +145,7 @@ void FrontDesk::before_link(uint32_t link, TickTime enters) {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
-  note_rough(packet, is_disturbed(reached));
+  note_rough(packet, my_.lead.holes.has(reached));
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   note_rough(packet, std::ranges::binary_search(hot_->shed, number));
@@ -175,7 +161,7 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
-  note_rough(packet, is_disturbed(my_.arrivals.now()));
+  note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
   note_rough(packet, lacks_gap(my_.network, *epoch_->slot, *hot_, packet.entry, from));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);

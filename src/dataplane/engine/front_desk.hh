@@ -59,13 +59,10 @@ class FrontDesk {
 
   void take(const BucketSummary& summary, RunTime now);
   ColdBucket& cold_link(uint32_t link);
-  void note_move(const Slot& slot);
-  bool is_disturbed(RunTime time) const;
   void renumber_links(const Slot& slot);
 
   Parts my_;
   const Epoch* epoch_ = nullptr;
-  RunTime disturbed_until_{};  // By the last move.
   const HotBuckets* hot_ = nullptr;
   std::vector<ColdBucket> cold_satellites_, cold_links_;
   std::vector<std::pair<uint32_t, Ends>> used_links_;  // Of those, in this slot.

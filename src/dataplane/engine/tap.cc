@@ -6,6 +6,7 @@ void Tap::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   hot_ = &lead_.plan.of(epoch);
   budget_.adopt(epoch, *hot_);
+  backdater_.adopt(epoch);
   has_hot_router_ = false;
   const Slot& slot = *epoch.slot;
   const HotBuckets& hot = *hot_->buckets;
@@ -36,6 +37,7 @@ bool Tap::meets_hot_bucket(const Packet& packet) {
 
 // The loops are apart so that their cache misses overlap.
 void Tap::copy(std::span<const Packet> due, RunTime window_start) {
+  backdater_.cast_shadows(due, window_start);
   if (!has_hot_router_) return;
   if (near_.size() < due.size()) near_.resize(2 * due.size());
   const uint8_t* const is_hot = hot_->tapped.data();
@@ -53,16 +55,12 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
     __builtin_prefetch(&keys_.buffers[packet->buffer()], 1);
     *end++ = packet;
   }
-  const auto window = static_cast<uint16_t>((window_start - page_start_) / kWindow);
   for (const Packet* const packet : std::span{near_.data(), end}) {
     Identity& identity = keys_.buffers[packet->buffer()];
+    if (backdater_.is_ahead_of_its_slot(*packet, identity, window_start)) continue;
     const uint32_t hops = budget_.hops_for(packet->course);
-    if (!identity.is_copied()) {
-      const uint32_t bytes =
-          packet->plain_bytes() != 0 ? packet->plain_bytes() : fates_.own_bytes_of(*packet);
-      page_->copies.push_back({identity, HopBudget::limit(packet->course, hops), packet->to(),
-                               static_cast<uint16_t>(bytes), window});
-    }
+    if (!identity.is_copied())
+      backdater_.file(*packet, identity, HopBudget::limit(packet->course, hops), window_start);
     identity.set_copied(hops > 1);
   }
 }
@@ -70,8 +68,9 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
 // A bucket that turns hot with the next epoch starts from its last summary.
 void Tap::close_window(RunTime now) {
   if (!Feed::starts_page(now)) return;
-  const size_t last_copies = page_->copies.size();
-  page_start_ = now;
+  closed_until_ = backdater_.close(now);
+  const size_t last_copies =
+      lead_.feed.page(buckets_.worker(), std::max(closed_until_ - Feed::kPageSpan, RunTime{})).copies.size();
   page_ = &lead_.feed.page(buckets_.worker(), now);
   lead_.spares.renew(page_->copies, last_copies + last_copies / 8);
   page_->summaries.clear();

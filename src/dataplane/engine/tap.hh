@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "dataplane/engine/backdater.hh"
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/front/hop_budget.hh"
@@ -13,8 +14,12 @@ namespace skein {
 // Writes one background worker's pages of the feed. It changes no packet's fate.
 class Tap {
  public:
-  Tap(const Background& background, Lead& lead, Buckets& buckets, const Fates& fates, const SplitKeys& keys)
-      : lead_(lead), buckets_(buckets), fates_(fates), keys_(keys), budget_(background) {}
+  Tap(Lead& lead, Timeline& timeline, Buckets& buckets, Fates& fates, const SplitKeys& keys)
+      : lead_(lead),
+        buckets_(buckets),
+        keys_(keys),
+        budget_(lead.setup.network.scenario().background),
+        backdater_(lead, timeline, buckets.worker(), fates, keys) {}
 
   void adopt(const Epoch& epoch);
   // Before their hops, copies the packets that are about to meet a hot bucket, and have no copy on its way.
@@ -26,7 +31,7 @@ class Tap {
   // Once the worker has run the windows before `now`.
   void close_window(RunTime now);
   // Gives the front the pages that are closed.
-  void publish() { lead_.feed.note_written(buckets_.worker(), page_start_); }
+  void publish() { lead_.feed.note_written(buckets_.worker(), closed_until_); }
 
  private:
   bool meets_hot_bucket(const Packet& packet);
@@ -34,15 +39,15 @@ class Tap {
 
   Lead& lead_;
   Buckets& buckets_;
-  const Fates& fates_;
   const SplitKeys keys_;
   HopBudget budget_;
+  Backdater backdater_;
   const Epoch* epoch_ = nullptr;
   const HotSet* hot_ = nullptr;
   bool has_hot_router_ = false;
-  RunTime page_start_{};
-  Feed::Page* page_ = &lead_.feed.page(buckets_.worker(), page_start_);
-  std::vector<const Packet*> near_;  // The packets at hot routers.
+  RunTime closed_until_{};
+  Feed::Page* page_ = &lead_.feed.page(buckets_.worker(), RunTime{});  // The newest.
+  std::vector<const Packet*> near_;                                    // The packets at hot routers.
 };
 
 }  // namespace skein

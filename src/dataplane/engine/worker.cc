@@ -57,7 +57,7 @@ std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
 std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
   const SplitKeys keys{shared.pools.buffers, shared.pools.real, setup_.demand.connections(),
                        setup_.network.satellites()};
-  return std::make_unique<Tap>(setup_.network.scenario().background, *shared.lead, buckets_, fates_, keys);
+  return std::make_unique<Tap>(*shared.lead, shared.timeline, buckets_, fates_, keys);
 }
 
 std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {

@@ -238,6 +238,7 @@ class Inquiry {
       case Cause::kNetwork:
       case Cause::kRough:
       case Cause::kLumps:
+      case Cause::kSlack:
         break;
     }
     return "because its packets were slow to reach the others. Leave it out.";
@@ -281,8 +282,8 @@ class Inquiry {
 }  // namespace
 
 std::string_view name_of(Cause cause) {
-  return std::array<std::string_view, 9>{"hypervisor", "load",         "stalls", "edge", "link_state",
-                                         "network",    "applications", "rough",  "lumps"}
+  return std::array<std::string_view, 10>{"hypervisor", "load",         "stalls", "edge",  "link_state",
+                                          "network",    "applications", "rough",  "lumps", "slack"}
       .at(index_of(cause));
 }
 

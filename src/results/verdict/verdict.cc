@@ -212,6 +212,33 @@ class Judge {
             count > 1 ? fmt::format("; {} more sets are over the limits", count - 1) : ""));
   }
 
+  // Likewise.
+  void check_slack() {
+    constexpr double kMostDisplaced = 0.02;
+    const Totals& totals = summary_.totals;
+    const auto fail = [&](std::string reason, std::string advice) {
+      if (summary_.verdict < Verdict::kLate) summary_.blame = {Blame::Cause::kSlack, "", std::move(advice)};
+      add(Verdict::kLate, std::move(reason));
+    };
+    const double displaced = static_cast<double>(totals.synthetic_displaced) /
+                             static_cast<double>(std::max<uint64_t>(totals.synthetic.offered, 1));
+    if (displaced > kMostDisplaced) {
+      const double enough_ms = 1e3 * to_seconds(header_.background.slack) * kMostDisplaced / displaced / 2;
+      fail(fmt::format("slack displaced {:.3g}% of the synthetic packets, so their loss may be that far off",
+                       100 * displaced),
+           fmt::format("Too many packets were parked as routes changed or traffic stopped. {}",
+                       enough_ms < 1 ? "Run with no slack."
+                                     : fmt::format("Try a slack of {:.0f} ms, or none.", enough_ms)));
+    }
+    if (totals.synthetic_copied_late > 0 && totals.real.offered > 0) {
+      fail(fmt::format("the front got {} synthetic packets after their true times",
+                       totals.synthetic_copied_late),
+           "Packets were parked for over a third of the lead, or over 16 times. Use a longer lead, less "
+           "slack, "
+           "or fewer hosts.");
+    }
+  }
+
  private:
   // In exact order an engine that trails the clock changes no answer, and real packets that were on time show
   // that no application saw it.
@@ -443,6 +470,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
   rules.check_lateness(evidence);
   if (evidence != nullptr) rules.check_rough(evidence->packets.rough);
   rules.check_lumps();
+  rules.check_slack();
 }
 
 }  // namespace skein
