@@ -34,14 +34,11 @@ bool Backdater::step(Shadow& shadow) {
   Course& course = shadow.copy.course;
   course.aim_at(slot.column_of[index_of(copy.to)]);
   const NodeId router = course.node();
-  const uint8_t port = slot.routes.port(router, course.column(), [&] {
-    return synthetic_split_key(keys_.connections, copy.identity.flow, copy.identity.born, course,
-                               keys_.satellites);
-  });
+  const uint8_t port = slot.routes.port(router, course.column(), split_key_of(copy));
   const bool goes_on = port < RouteTable::kHere, is_satellite = network_.is_satellite(router);
   const uint32_t link = slot.first_link[index_of(router)] + port;
   if ((is_satellite && hot.satellites[index_of(router)] != 0) || (goes_on && hot.links[link] != 0)) {
-    file(copy, shadow.time);
+    file(copy, shadow.time, slot);
     return false;
   }
   if (!goes_on || course.hops() + 1 >= kMaxHops) return false;

@@ -3,6 +3,8 @@
 #include <vector>
 
 #include "dataplane/engine/fates.hh"
+#include "dataplane/exchange/front_cut.hh"
+#include "dataplane/frame/entry_point.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/packet/split_keys.hh"
 
@@ -17,7 +19,7 @@ class Backdater {
  public:
   Backdater(Lead& lead, Timeline& timeline, unsigned worker, Fates& fates, const SplitKeys& keys);
 
-  void adopt(const Epoch& epoch) { slot_start_ = epoch.slot->start; }
+  void adopt(const Epoch& epoch) { slot_ = epoch.slot.get(), slot_start_ = slot_->start; }
   // Before their hops. It looks at every packet while those that were parked come into a slot.
   void cast_shadows(std::span<const Packet> due, RunTime window_start);
   // Whether its true time is in an earlier slot. It then has a copy or a shadow, and needs no other.
@@ -30,7 +32,7 @@ class Backdater {
   }
   // `course` is the packet's, with its HopBudget.
   void file(const Packet& packet, const Identity& identity, Course course, RunTime window_start) {
-    file(copy_of(packet, identity, course), true_time(identity, course, window_start));
+    file(copy_of(packet, identity, course), true_time(identity, course, window_start), *slot_);
   }
   // At a page's end. Returns the time before which no more will be filed.
   RunTime close(RunTime now);
@@ -49,7 +51,16 @@ class Backdater {
     const uint32_t bytes = packet.plain_bytes() != 0 ? packet.plain_bytes() : fates_.own_bytes_of(packet);
     return {identity, course, packet.to(), static_cast<uint16_t>(bytes)};
   }
-  void file(Copy copy, RunTime time) {
+  auto split_key_of(const Copy& copy) const {
+    return [&] {
+      return synthetic_split_key(keys_.connections, copy.identity.flow, copy.identity.born, copy.course,
+                                 keys_.satellites);
+    };
+  }
+  // `slot` has that time.
+  void file(Copy copy, RunTime time, const Slot& slot) {
+    copy.part = front_part_of(
+        network_, owner_of(network_, slot, copy.course.node(), copy.course.column(), split_key_of(copy)));
     const Nanos in_page = time.time_since_epoch() % Feed::kPageSpan;
     copy.window = static_cast<decltype(copy.window)>(in_page / kWindow);
     copy.course.set_offset_ns(static_cast<uint32_t>((in_page % kWindow).count()));
@@ -67,6 +78,7 @@ class Backdater {
   Fates& fates_;
   const SplitKeys keys_;
   EpochCursor cursor_;  // At the first page that is open.
+  const Slot* slot_ = nullptr;
   RunTime slot_start_{};
   std::vector<Shadow> shadows_;
 };

@@ -27,14 +27,13 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealE
       slack_(setup.network.scenario().background.slack),
       waiting_(pools.expected_per_worker / 8),
       held_(setup.network, setup.network.has_outages() ? pools.expected_per_worker / 4 : 0),
-      held_parked_(setup.network, 0),
-      all_own_(setup.is_front ? setup.network.satellites() : 0) {}
+      held_parked_(setup.network, 0) {}
 
 // `owner` gives the satellite whose worker runs a packet's next router, or kNoNode.
 template <typename Owner>
 void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner) {
   const HostId* const host_of = slot.host_of.data();
-  const uint8_t* const worker_of = (setup_.is_front ? all_own_ : slot.worker_of).data();
+  const uint8_t* const worker_of = setup_.workers_in(slot).data();
   const HostId host = setup_.host;
   const unsigned own_worker = worker_;
   const bool is_only_host = setup_.placement.hosts == 1 || setup_.is_front;

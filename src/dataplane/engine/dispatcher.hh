@@ -138,16 +138,14 @@ class Dispatcher {
 
   // False, leaving the packet alone, if it stays with this worker.
   [[gnu::always_inline]] bool send_away(Packet& packet, RunTime time, const Slot& slot) {
-    if (setup_.is_front) [[unlikely]]
-      return false;
     const Course course = packet.course;
     // A packet with no way on uses no bucket, so any worker can end it.
     const NodeId satellite = owner_of(setup_.network, slot, course.node(), course.column(), keys_.of(packet));
     if (satellite == kNoNode || course.column() == RouteTable::kUnreachable) [[unlikely]]
       return false;
 
-    const HostId host = slot.host_of[index_of(satellite)];
-    if (host != setup_.host) {
+    if (!setup_.runs(slot, satellite)) {
+      const HostId host = slot.host_of[index_of(satellite)];
       if (packet.is_real()) {
         real_exits_.send_to_host(real_exits_.unwrap(std::move(packet), time), host, Bound::kForRouter);
       } else {
@@ -155,7 +153,7 @@ class Dispatcher {
       }
       return true;
     }
-    const unsigned worker = slot.worker_of[index_of(satellite)];
+    const unsigned worker = setup_.workers_in(slot)[index_of(satellite)];
     if (worker == worker_) return false;
     TimedPacket& timed = post_.to_worker(worker).append(time);
     timed.packet = std::move(packet);
@@ -181,7 +179,6 @@ class Dispatcher {
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
   FarPackets<Far> held_, held_parked_;
-  const std::vector<uint8_t> all_own_;  // In the front, this takes the place of Slot::worker_of.
 };
 
 }  // namespace skein

@@ -83,7 +83,8 @@ struct Engine::Parts {
         pools(setup),
         births(setup.network, setup.demand, local_share()),
         downlinks(setup.network, Direction::kDown, setup.placement.hosts),
-        buckets(setup.network, setup.threads.slabs()),
+        buckets(setup.network, setup.threads.slabs(),
+                setup.network.scenario().background.has_lead() ? given.threads.of_front().slabs() : 0),
         managed_queues(setup.network.satellites()),
         transit(setup.placement.hosts),
         handoffs(transit, setup.host, setup.threads.slabs()),
@@ -122,6 +123,7 @@ struct Engine::Parts {
 
   void launch_workers(std::vector<Task*> more) {
     workers_tasks = std::move(more);
+    if (front) workers_tasks.push_back(&front->pairs);
     if (workers_meter) workers_tasks.push_back(&*workers_meter);
     launch(setup.threads,
            [this](unsigned number) { scheduler[number].scheduler.run(workers_tasks, finishing); });
@@ -171,7 +173,11 @@ struct Engine::Parts {
     census.reconcile(pools);
     if (!front) return;
     Census in_front;
-    front->worker.add_to(in_front);
+    for (unsigned number = 0; number < front->workers.size(); ++number) {
+      front->workers[number].add_to(in_front);
+      front->exchange.queues_of(number).from_workers.show_all(
+          [&](const TimedPacket& one) { in_front.add(one.packet); });
+    }
     in_front.reconcile(front->pools);
   }
 
@@ -303,7 +309,7 @@ void Engine::finish() {
   parts_->finishing = true;
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
-  if (parts_->front) parts_->front->worker.finish();
+  if (parts_->front) std::ranges::for_each(parts_->front->workers, &Worker::finish);
   parts_->wait_meter().finish();
   if (kIsChecked) parts_->audit_packets();
 }

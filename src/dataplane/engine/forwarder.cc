@@ -77,6 +77,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   if (my_.tap != nullptr) my_.tap->copy(due, window_start);
+  if (my_.desk != nullptr && routers != Routers::kSatellites) my_.desk->open_gateways_window(window_start);
   if (my_.desk != nullptr) my_.desk->limit_lifted_copies(due, window_start);
   my_.desk != nullptr ? my_.desk->fetch_for_real_hops(due, keys_) : fetch_real_packets(due);
   unsure_.look_ahead(window_start);
@@ -92,9 +93,14 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
   }
   unsure_.let_go([this](TimedHop hop) { cross(std::move(hop)); });
   send_leavers(window_start);
+  for (Landed& one : landed_) my_.real_exits.hand_to_edge(std::move(one.packet), one.reached, one.enters);
+  landed_.clear();
   if (meter_ && window_start + kWindow == epoch_->end && routers != Routers::kGateways)
     meter_->finish(*epoch_);
-  if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
+  // Until then another of the front's slabs may still be reading the queues that this would write over.
+  if (const Epoch* const coming = my_.dispatcher.coming();
+      coming != nullptr && (my_.desk == nullptr || window_start >= slot_->start + kMostIntoNextEpoch))
+    my_.buckets.prepare(*coming);
 }
 
 [[gnu::always_inline]] inline void Forwarder::end_at_gateway(Packet packet, RunTime arrival) {
@@ -153,6 +159,14 @@ void Forwarder::send_leavers(RunTime window_start) {
   leavers_.spent.clear();
 }
 
+void Forwarder::land(Packet packet, RunTime reached, RunTime enters) {
+  my_.pools.real[packet.buffer()].prefetch_fields();
+  Landed& one = landed_.append();
+  one.packet = std::move(packet);
+  one.reached = reached;
+  one.enters = enters;
+}
+
 void Forwarder::drop_refused() {
   constexpr size_t kAhead = 16;
   const std::span<TimedPacket> refused = leavers_.refused;
@@ -171,16 +185,19 @@ void Forwarder::drop_refused() {
 }
 
 // Its steps hand large records on, so it gains by having them inline. The rare ones are marked as not.
-[[gnu::flatten]] std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
+[[gnu::flatten]] RunTime Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
-  if (RealPacket* const real = in_front(packet)) my_.desk->before_router(*real, packet.course, reached);
-  if (ends_here(packet, reached)) return std::nullopt;
+  RealPacket* const real = in_front(packet);
+  if (real != nullptr && packet.course.hops() <= 1) my_.desk->note_entry(*real, reached);
+  // Any slab may have a packet that ends here, so that must leave no trace in a bucket.
+  if (ends_here(packet, reached)) return kNever;
+  if (real != nullptr) my_.desk->before_router(node, reached);
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
     return pass_router(packet, reached, std::nullopt);
   queues_.take(std::move(packet), node, reached, reached);
-  return std::nullopt;
+  return kNever;
 }
 
 bool Forwarder::ends_here(Packet& packet, RunTime reached) {
@@ -200,7 +217,7 @@ bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   return true;
 }
 
-std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
+RunTime Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
   const NodeId node = packet.course.node();
   const uint8_t port = port_for(packet);
   const Lump lump = my_.fates.lump_of(packet, reached);
@@ -223,20 +240,20 @@ std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, s
     drop(std::move(packet), lost_at, Fate::kNoLink, Detail::kNoRoute);
   } else if (port == RouteTable::kHere) {
     if (!packet.is_real()) return from_ticks(*enters);
-    my_.real_exits.hand_to_edge(std::move(packet), reached, from_ticks(*enters));
+    land(std::move(packet), reached, from_ticks(*enters));
   } else if (my_.buckets.link(link).lets_pass(*enters)) {
     take_link(std::move(packet), link, reached, *enters, waited ? std::optional{Nanos{0}} : std::nullopt);
   } else {
     queues_.take(std::move(packet), slot_->links[link].to, reached, *enters);
   }
-  return std::nullopt;
+  return kNever;
 }
 
 void Forwarder::into_router(Packet packet, RunTime now, Nanos waited) {
   if (ends_here(packet, now)) return;
   packet.course.set_offset_ns(static_cast<uint32_t>((now.time_since_epoch() % kWindow).count()));
-  if (const std::optional<RunTime> enters = pass_router(packet, now, waited))
-    going_down_.push_back({std::move(packet), *enters});
+  if (const RunTime enters = pass_router(packet, now, waited); enters != kNever)
+    going_down_.push_back({std::move(packet), enters});
 }
 
 void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) {
@@ -287,15 +304,21 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   const Lump lump = my_.fates.lump_of(packet, reached);
   if (in_front(packet) != nullptr) my_.desk->before_link(link, enters);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
-  const Buckets::Outcome booking =
-      watch_ ? watch_->pass_link(link, reached, enters, lump, entry_of(packet), waited.value_or(Nanos{0}))
-             : my_.buckets.pass_link(link, enters, lump);
+  const Entry* const entry = entry_of(packet);
+  // The outcome is made in place. A copy of what has just been written would wait for those stores.
+  TimedHop hop{std::move(packet),
+               slot_->links[link].to,
+               epoch_->id,
+               reached,
+               from_ticks(enters),
+               watch_ ? watch_->pass_link(link, reached, enters, lump, entry, waited.value_or(Nanos{0}))
+                      : my_.buckets.pass_link(link, enters, lump)};
+  const Buckets::Outcome& booking = hop.booking;
   if (lumps_) {
     lumps_->at_link(
-        packet, link,
+        hop.packet, link,
         arrival_of(lump, enters, busy_until, my_.buckets.link_busy_until(link), epoch_->link_limiter(link)));
   }
-  TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
   if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(busy_until, enters));
   if (RealPacket* const real = in_front(hop.packet))
     my_.desk->after_link(*real, link, enters, wait_behind(busy_until, enters, waited));
@@ -307,7 +330,7 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
 }
 
 // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
-void Forwarder::turn_away(TimedHop hop, DropRule rule) {
+void Forwarder::turn_away(TimedHop&& hop, DropRule rule) {
   const RunTime refused_at = hop.packet.is_real() ? hop.enters : hop.reached;
   overflow(std::move(hop.packet), refused_at, hop.to, rule);
 }
@@ -335,7 +358,7 @@ bool Forwarder::is_unsure(const TimedHop& hop) const {
 }
 
 // A synthetic packet that is lost anyway has the same end if it is cut sooner.
-void Forwarder::hold_or_cross(TimedHop hop) {
+void Forwarder::hold_or_cross(TimedHop&& hop) {
   const bool goes_on = hop.booking.fate == Fate::kDelivered;
   if (goes_on && !hop.booking.stays) look_past_link(hop);
   if (!is_unsure(hop)) return cross(std::move(hop));
@@ -355,7 +378,7 @@ void Forwarder::hold_or_cross(TimedHop hop) {
   drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }
 
-void Forwarder::cross(TimedHop hop) {
+void Forwarder::cross(TimedHop&& hop) {
   Packet& packet = hop.packet;
   const NodeId to = hop.to;
   const RunTime arrival = hop.booking.arrival;
@@ -383,7 +406,7 @@ void Forwarder::cross(TimedHop hop) {
 
   // No bucket stands between a gateway and its server, so the edge can have the packet a whole link early.
   counts_for(packet, to).count_one(my_.fates.bytes_of(packet));
-  my_.real_exits.hand_to_edge(std::move(packet), arrival, arrival);
+  land(std::move(packet), arrival, arrival);
 }
 
 // That a TTL ends is known a link ahead, so the answer can take the packet's place without breaking a

@@ -1,11 +1,14 @@
 #include "dataplane/engine/front.hh"
 
+#include "dataplane/exchange/front_cut.hh"
+
 namespace skein {
 namespace {
 
 EngineSetup setup_of_front(EngineSetup setup) {
   setup.threads = setup.threads.of_front();
   setup.is_front = true;
+  setup.front_cut = cut_front(setup.network, setup.threads.slabs());
   return setup;
 }
 
@@ -14,26 +17,38 @@ EngineSetup setup_of_front(EngineSetup setup) {
 Front::Front(const EngineSetup& host, const Worker::Shared& background)
     : setup(setup_of_front(host)),
       feed(background.lead->feed),
-      worker({.setup = setup,
-              .timeline = background.timeline,
-              .pools = pools,
-              .births = background.births,
-              .downlinks = background.downlinks,
-              .buckets = buckets,
-              .queues = managed_queues,
-              .exchange = exchange,
-              .real_exits = real_exits,
-              .ledger = ledger,
-              .watermarks = watermarks,
-              .transit = background.transit,
-              .handoffs = background.handoffs,
-              .mover = background.mover,
-              .uplink_mover = background.uplink_mover,
-              .lull = lull,
-              .lead = background.lead,
-              .real_counts = background.buckets.counts.back().data()},
-             0) {
+      pairs(*background.lead, setup.threads.slabs()) {
+  const Worker::Shared shared{
+      .setup = setup,
+      .timeline = background.timeline,
+      .pools = pools,
+      .births = background.births,
+      .downlinks = background.downlinks,
+      .buckets = buckets,
+      .queues = managed_queues,
+      .exchange = exchange,
+      .real_exits = real_exits,
+      .ledger = ledger,
+      .watermarks = watermarks,
+      .transit = background.transit,
+      .handoffs = background.handoffs,
+      .mover = background.mover,
+      .uplink_mover = background.uplink_mover,
+      .lull = lull,
+      .lead = background.lead,
+      .pairs = &pairs,
+      .real_counts = std::span{background.buckets.counts}.last(setup.threads.slabs())};
+  for (unsigned number = 0; number < setup.threads.slabs(); ++number)
+    slabs.push_back(&workers.emplace_back(shared, number));
   for (unsigned number = 0; number < setup.threads.threads(); ++number) scheduler.emplace_back(*this, number);
+}
+
+RunTime Front::Thread::low_watermark(RunTime now) {
+  const RunTime fed = front.feed.written_until();
+  std::atomic<bool>& is_short = front.tasks_done.is_short_of_lead;
+  if (const bool is = fed - now < front.setup.network.scenario().background.lead * 4 / 5; is != is_short)
+    is_short = is;
+  return std::min(front.watermarks.low_watermark(), fed);
 }
 
 Totals Front::add(Totals background, const Totals& front) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/huge_array.hh"
+#include "dataplane/exchange/front_cut.hh"
 #include "dataplane/front/missing_gap.hh"
 #include "model/routing/next_hop.hh"
 
@@ -22,6 +23,8 @@ FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
     reserve_huge(*buckets, count);
     buckets->resize(count);
   }
+  for (unsigned part = 0; part < kFrontParts; ++part)
+    own_parts_ |= front_slab_of(part, my_.slabs) == my_.buckets.worker() ? 1U << part : 0;
 }
 
 void FrontDesk::adopt(const Epoch& epoch) {
@@ -52,23 +55,48 @@ ColdBucket& FrontDesk::cold_link(uint32_t link) {
 
 // A page lies within one epoch, so its packets' columns hold.
 void FrontDesk::open_window() {
-  constexpr size_t kCopiesAhead = 32;
-  const RunTime now = my_.arrivals.now();
-  if (!Feed::starts_page(now)) return;
+  constexpr size_t kCopiesAhead = 64;
+  const RunTime now = window_start_ = my_.arrivals.now();
+  if (!Feed::starts_page(now)) return fetch_next_page(now);
   Feed& feed = my_.lead.feed;
   for (unsigned worker = 0; worker < feed.workers(); ++worker) {
     const Feed::Page& page = feed.page(worker, now);
-    for (const BucketSummary& summary : page.summaries) take(summary, now);
+    for (const BucketSummary& summary : page.summaries)
+      my_.network.is_satellite(summary.from) ? take(summary, now)
+                                             : (void)of_uplinks_.emplace_back(now, summary);
     for (const Copy& copy : page.copies) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy), 0, 0);
+      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy));
+      if ((own_parts_ >> copy.part & 1) == 0) continue;
       if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
   }
 }
 
+void FrontDesk::open_gateways_window(RunTime start) {
+  for (; !of_uplinks_.empty() && of_uplinks_.front().first <= start; of_uplinks_.pop_front())
+    take(of_uplinks_.front().second, of_uplinks_.front().first);
+}
+
+// Pages were written a lead ago, so no cache has them. Their heads are fetched first, and then their starts.
+void FrontDesk::fetch_next_page(RunTime now) {
+  constexpr size_t kFirstCopies = 64;
+  Feed& feed = my_.lead.feed;
+  const Nanos left = Feed::kPageSpan - now.time_since_epoch() % Feed::kPageSpan;
+  if (left > 2 * kWindow || feed.written_until() <= now + left) return;
+  for (unsigned worker = 0; worker < feed.workers(); ++worker) {
+    const Feed::Page& page = feed.page(worker, now + left);
+    __builtin_prefetch(&page);
+    for (size_t at = 0; left == kWindow && at < std::min(page.copies.size(), kFirstCopies); at += 2)
+      __builtin_prefetch(&page.copies[at]);
+  }
+}
+
+// A whole queue may come at the slot's first instant. Its link spreads it out, so it gets its budgets a hop
+// later.
 void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
-  if (window_start >= epoch_->slot->start_without_moves + kLongestFlight) return;
+  const RunTime start = epoch_->slot->start_without_moves;
+  if (window_start == start || window_start >= start + kLongestFlight) return;
   for (Packet& packet : due) {
     if (HopBudget::is_lifted(packet.course))
       packet.course = HopBudget::limit(packet.course, budget_.hops_for(packet.course));
@@ -76,13 +104,12 @@ void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start)
 }
 
 void FrontDesk::close_window(RunTime now) {
-  if (!Feed::starts_page(now) || (!sightings_.empty() && !my_.lead.plan.try_to_learn(sightings_))) return;
-  sightings_.clear();
-  my_.lead.feed.note_read(now);
+  if (Feed::starts_page(now)) my_.pairs.note_run(my_.buckets.worker(), now);
 }
 
 void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   const auto [from, to, busy_until] = summary;
+  if (!my_.buckets.runs(*epoch_->slot, keeper_of_bucket(my_.network, from, to))) return;
   const uint32_t link = from == to ? kNoSuchLink : epoch_->slot->find_link(from, to);
   if (from != to && link == kNoSuchLink) return;
   my_.buckets.bring_up_to_date(from);
@@ -107,6 +134,7 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   for (const Packet* const packet : std::span{real_.begin(), end}) {
     const uint32_t router = index_of(packet->course.node());
     __builtin_prefetch(&keys.real[packet->buffer()], 1);
+    if (packet->course.hops() <= 1) __builtin_prefetch(&keys.real[packet->buffer()].is_metered, 1);
     prefetch_port(slot, packet->course.node(), packet->course.column());
     fetch(slot.first_link[router], my_.buckets.routers()[router], my_.real_counts[router]);
     if (router >= cold_satellites_.size()) continue;
@@ -123,14 +151,14 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   }
 }
 
-void FrontDesk::before_router(RealPacket& packet, Course course, RunTime reached) {
-  const NodeId router = course.node();
+void FrontDesk::note_entry(RealPacket& packet, RunTime reached) {
   const Entry& entry = packet.entry;
-  if (course.hops() <= 1 && !std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
-      entry.from != entry.to) {
-    if (const std::optional<PairRate> seen = pairs_.count({entry.from, entry.to}, entry.bytes, reached))
-      sightings_.push_back({reached, *seen});
-  }
+  if (!std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) && entry.from != entry.to)
+    my_.pairs.note(my_.buckets.worker(), window_start_,
+                   {reached, entry.id, {entry.from, entry.to}, entry.bytes});
+}
+
+void FrontDesk::before_router(NodeId router, RunTime reached) {
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   TickTime& busy_until = my_.buckets.routers()[number].busy_until;

@@ -310,9 +310,10 @@ HWY_NOINLINE void hop_with_care(Loop& loop, const Addresses& block, size_t place
     if (block.router[later] == block.router[place]) loop.terms.until[later] = kNoPlainHops;
   }
   Packet& packet = loop.due[place];
-  const std::optional<RunTime> goes_down =
+  const RunTime passed =
       loop.careful.careful_hop(packet, loop.window_start + Nanos{packet.course.offset_ns()});
-  loop.times[place] = to_ns(goes_down.value_or(RunTime{}));
+  const bool goes_down = passed != kNever;
+  loop.times[place] = goes_down ? to_ns(passed) : 0;
   loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{goes_down ? Exit::kDown : Exit::kEnded});
 }
 

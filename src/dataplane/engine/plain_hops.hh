@@ -16,7 +16,8 @@ class CarefulHops {
  public:
   // Sends the packet on or ends it. One that is to go down to a synthetic terminal is left where it
   // is, to keep its place among the others, and the result is when it has passed its satellite's bucket.
-  virtual std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) = 0;
+  // For any other it is kNever.
+  virtual RunTime careful_hop(Packet& packet, RunTime reached) = 0;
 
  protected:
   ~CarefulHops() = default;
@@ -45,7 +46,7 @@ struct Leavers {
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, meets an
 // unusual satellite, must wait in a managed queue, finds a queue full that is very long or whose rate will
-// change, or leaves after a change of rate or the slot's end.
+// change, or leaves after a change of rate or when its link may have ended.
 class PlainHops {
  public:
   static constexpr size_t kBlock = 64, kMostLanes = 4;

@@ -47,8 +47,10 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
     end += is_hot[index_of(packet.course.node())];
   }
   const std::span at_hot_routers{near_.data(), end};
-  for (const Packet* const packet : at_hot_routers)
+  for (const Packet* const packet : at_hot_routers) {
     prefetch_port(*epoch_->slot, packet->course.node(), packet->course.column());
+    budget_.prefetch(packet->course);
+  }
   end = near_.data();
   for (const Packet* const packet : at_hot_routers) {
     if (!meets_hot_bucket(*packet)) continue;

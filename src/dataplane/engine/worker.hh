@@ -36,9 +36,11 @@ class Worker final : public Task {
     PlaneMover& mover;
     UplinkMover& uplink_mover;
     Lull& lull;
-    UserStore* users = nullptr;           // Null if there are no connections.
-    Lead* lead = nullptr;                 // Null if the run has none.
-    RouterCounts* real_counts = nullptr;  // Only for the front.
+    UserStore* users = nullptr;  // Null if there are no connections.
+    Lead* lead = nullptr;        // Null if the run has none.
+    // Only for the front.
+    PairWatch* pairs = nullptr;
+    std::span<HugeArray<RouterCounts>> real_counts{};
   };
 
   Worker(const Shared& shared, unsigned number);

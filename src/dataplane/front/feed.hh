@@ -15,7 +15,8 @@ struct Copy {
   Course course;  // With its time in its window, and its HopBudget.
   NodeId to{};
   uint16_t bytes = 0;
-  uint16_t window = 0;  // Counted from its page's start.
+  uint8_t window = 0;  // Counted from its page's start.
+  uint8_t part = 0;    // Of the satellite that runs its router: see front_cut.hh.
 };
 
 // A cold bucket that has a noticeable backlog in the background. With `from` as `to`, a satellite's own.

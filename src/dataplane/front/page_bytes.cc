@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.hh"
+#include "dataplane/exchange/front_cut.hh"
 
 namespace skein {
 namespace {
@@ -23,11 +24,13 @@ bool is_sound(const Copy& copy, const EngineSetup& setup) {
   const Network& network = setup.network;
   return network.is_router(copy.course.node()) && copy.course.offset_ns() < kWindow.count() &&
          index_of(copy.to) < network.routers() + network.terminals() &&
-         copy.identity.flow < setup.demand.flow_count() && copy.window * kWindow < Feed::kPageSpan;
+         copy.identity.flow < setup.demand.flow_count() && copy.window * kWindow < Feed::kPageSpan &&
+         copy.part < kFrontParts;
 }
 
 bool is_sound(const BucketSummary& summary, const EngineSetup& setup) {
-  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to);
+  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to) &&
+         setup.network.is_satellite(std::min(summary.from, summary.to));
 }
 
 // A copy's numbers. Each goes in as few bits as its range on the page needs, which about halves the feed.
@@ -42,6 +45,7 @@ enum Number : uint8_t {
   kWindowOfPage,
   kTo,
   kBytes,
+  kPart,
   kNumbers
 };
 using Numbers = std::array<uint64_t, kNumbers>;
@@ -49,7 +53,7 @@ using Widths = std::array<uint8_t, kNumbers>;
 constexpr int kWidest = 56;  // So that any number lies within one word that starts at a byte.
 
 Numbers numbers_of(const Copy& copy) {
-  const auto& [identity, course, to, bytes, window] = copy;
+  const auto& [identity, course, to, bytes, window, part] = copy;
   return {static_cast<uint64_t>(to_ns(identity.born)),
           identity.flow,
           identity.word,
@@ -59,7 +63,8 @@ Numbers numbers_of(const Copy& copy) {
           course.offset_ns(),
           window,
           index_of(to),
-          bytes};
+          bytes,
+          part};
 }
 
 Copy copy_of(const Numbers& numbers) {
@@ -73,7 +78,8 @@ Copy copy_of(const Numbers& numbers) {
           course,
           NodeId{at(kTo)},
           static_cast<uint16_t>(at(kBytes)),
-          static_cast<uint16_t>(at(kWindowOfPage))};
+          static_cast<uint8_t>(at(kWindowOfPage)),
+          static_cast<uint8_t>(at(kPart))};
 }
 
 // With a word to spare at the end.

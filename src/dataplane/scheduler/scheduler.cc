@@ -58,6 +58,8 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     } else {
       rest(sight);
     }
+    // If it lost its core in the middle of a window, every other thread would soon wait for that.
+    if (setup_.plan.gives_way(setup_.number)) std::this_thread::yield();
     const auto end = std::chrono::steady_clock::now();
     const Nanos blocked_before = std::exchange(blocked, link_state_time());
     const Nanos taken =

@@ -44,6 +44,25 @@ unsigned threads_wanted(const ThreadPlan& plan, bool polls, double in_tasks, dou
          (polls ? workers_to_lend(plan, in_tasks, in_others) : 0);
 }
 
+// A slot's start can double a front's work, so it takes the cores that the background can spare.
+unsigned helpers_wanted(const ThreadPlan& plan, unsigned for_tasks, double in_others, bool is_short_of_lead) {
+  if (plan.fronts_slabs <= plan.workers) return 0;
+  const auto needed_at = [&](double most_busy) { return std::ceil(in_others / most_busy) - plan.workers; };
+  const double spare_cores =
+      static_cast<double>(plan.io_threads - (is_short_of_lead ? plan.lent_cores : 0)) - for_tasks;
+  const double wanted = std::max(std::min(needed_at(kMostBusyWithSpares), spare_cores), needed_at(kMostBusy));
+  return static_cast<unsigned>(std::clamp<double>(wanted, 0, plan.fronts_slabs - plan.workers));
+}
+
+// It rises at once, and falls by one when it has been too high for `kept_for`.
+void follow(std::atomic<unsigned>& count, std::atomic<RunTime>& needed_at, unsigned needed, Nanos kept_for,
+            RunTime now) {
+  const unsigned had = count;
+  if (needed < had && now < needed_at.load() + kept_for) return;
+  needed_at = now;
+  if (needed != had) count = needed < had ? had - 1 : needed;
+}
+
 }  // namespace
 
 void TaskCrew::add_work(Nanos work, RunTime now) noexcept {
@@ -78,10 +97,12 @@ void TaskCrew::review(double in_tasks, double in_others, RunTime now) const noex
   if (in_tasks >= kWorthAThread) done_.busy_at = now;
   const bool is_busy = in_tasks >= kWorthAThread || (done_.is_busy && now < done_.busy_at.load() + kKeptFor);
   if (is_busy != done_.is_busy) done_.is_busy = is_busy;
-  const unsigned needed = threads_wanted(plan_, nap() == Nanos{0}, in_tasks, in_others), had = wanted();
-  if (needed < had && now < done_.needed_at.load() + kKeptFor) return;
-  done_.needed_at = now;
-  if (needed != had) done_.wanted = needed < had ? had - 1 : needed;
+  const bool polls = nap() == Nanos{0};
+  const bool is_short = done_.is_short_of_lead;
+  const Nanos kept_for = is_short && borrowed_cores() > 0 ? kKeptFor / 10 : kKeptFor;
+  follow(done_.wanted, done_.needed_at, threads_wanted(plan_, polls, in_tasks, in_others), kept_for, now);
+  follow(done_.helpers, done_.helped_at, polls ? helpers_wanted(plan_, for_tasks(), in_others, is_short) : 0,
+         kept_for, now);
 }
 
 }  // namespace skein

@@ -27,6 +27,7 @@ constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
+constexpr unsigned kMostFrontSlabs = 4;
 // They only follow the flows and take the feed in. One could not keep up: see journal/a-lead-on-hosts.md.
 constexpr unsigned kWorkersBesideFront = 2;
 
@@ -109,6 +110,10 @@ ThreadPlan ThreadPlan::of_background() const {
   ThreadPlan plan = *this;
   plan.io_threads = plan.lent_cores = 0;
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
+  if (uses_builders_core) {
+    ++plan.workers;
+    plan.own_cores.insert(plan.own_cores.begin(), other_cores.back());
+  }
   plan.keeps_time = false;
   plan.name = "skein-ahead";
   if (is_fed_by_network) plan.hurries = false;
@@ -117,11 +122,14 @@ ThreadPlan ThreadPlan::of_background() const {
 
 ThreadPlan ThreadPlan::of_front() const {
   ThreadPlan plan = *this;
-  plan.workers = 1;
-  plan.dozes = false;
-  plan.io_threads = std::max(io_threads, 1U) - 1 + lent_cores;
+  plan.workers = keeps_time ? 1 : std::max(io_threads, 1U);
+  plan.dozes = plan.uses_builders_core = false;
+  plan.io_threads = std::max(io_threads, 1U) - plan.workers + lent_cores;
+  // A thread that polls for the edge runs no windows.
+  const unsigned may_run = plan.threads() - (nap == Nanos{0} && plan.io_threads > 0 ? 1 : 0);
+  plan.fronts_slabs = !keeps_time ? std::min(workers, kMostFrontSlabs) : may_run > 1 ? kMostFrontSlabs : 1;
   plan.own_cores.erase(plan.own_cores.begin(),
-                       plan.own_cores.begin() + std::ssize(of_background().own_cores));
+                       plan.own_cores.begin() + std::min<ptrdiff_t>(std::ssize(own_cores), workers));
   for (unsigned lent = 1; lent <= lent_cores; ++lent) plan.own_cores.push_back(own_cores[workers - lent]);
   return plan;
 }
@@ -200,7 +208,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const unsigned for_tasks = plan.is_fed_by_network && !pinned
                                  ? std::min(std::max(plan.edge_shares, set_aside), std::max(room, 2U) - 1)
                                  : std::max(plan.edge_shares, set_aside);
-  plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
+  const unsigned for_front =
+      front_threads * (request.replayed_packets > 0 ? std::clamp(plan.workers / 2, 1U, kMostFrontSlabs) : 1);
+  plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + for_front), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
   // Each slab adds work. Where only the mean pace counts, a few spare ones keep every thread busy. Between
@@ -224,6 +234,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
     plan.lent_cores =
         std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
+  // Without --cores, applications may be on that core too.
+  plan.uses_builders_core = has_lead && pinned && plan.nap == Nanos{0} && !plan.shares_cores() &&
+                            request.workers == 0 && wanted >= plan.workers + 1;
   plan.polls_if_busy = !plan.own_cores.empty() && is_free;
   return plan;
 }
@@ -231,7 +244,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 void settle_thread(const ThreadPlan& plan, unsigned number) {
   name_and_pin_thread(plan.name, plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
   name_and_pin_thread(plan.name, plan.may_move_to);
-  if (plan.hurries) hurry_thread();
+  if (plan.hurries && !plan.gives_way(number)) hurry_thread();
   if (plan.keeps_time && plan.nap > Nanos{0}) shorten_time_slice();
   ::prctl(PR_SET_TIMERSLACK, 1);
 }

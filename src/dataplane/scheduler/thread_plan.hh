@@ -18,22 +18,28 @@ inline constexpr const char* kForwardingThreadName = "skein-worker";
 struct ThreadPlan {
   unsigned threads() const { return workers + io_threads; }
   unsigned slabs() const {
+    if (fronts_slabs != 0) return fronts_slabs;
     return workers == 1 ? 1 : std::min(static_cast<unsigned>(std::ceil(workers * slabs_each)), kMaxWorkers);
   }
   // The host's other threads may run where these do.
   bool shares_cores() const { return own_cores.empty() || !may_move_to.empty(); }
+  bool gives_way(unsigned thread) const { return uses_builders_core && thread == 0; }
   // With a lead, the background has the workers, and the front has the further threads.
   ThreadPlan of_background() const;
   ThreadPlan of_front() const;
 
   double slabs_each = 2;
+  unsigned fronts_slabs = 0;  // Only in a front's plan. Its further threads help with them while it is busy.
 
   const char* name = kForwardingThreadName;
   unsigned workers = 1;
   unsigned io_threads = 0;  // Further threads, which start with no slab.
-  // With a lead: so many of the last workers give their cores to the edge while it needs them. The front has
+  // With a lead: so many of the last workers give their cores to the front while it needs them. The front has
   // a thread on each, and those are the last of its io_threads.
   unsigned lent_cores = 0;
+  // With a lead, the background has one more worker, its first, on the builder's core. It gives way there
+  // between any two turns.
+  bool uses_builders_core = false;
   unsigned edge_shares = 1;
   Cores own_cores;          // One for each of its threads, or empty if they share cores with everything else.
   Cores may_move_to;        // If there are any, its threads only start on their own cores.

@@ -141,6 +141,7 @@ class CrewUnderLoad {
     return count;
   }
   Nanos nap() const { return crew_.nap(); }
+  void run_short_of_lead() { done_.is_short_of_lead = true; }
   const TaskCrew* operator->() const { return &crew_; }
 
  private:
@@ -175,8 +176,12 @@ TEST(TaskCrew, SpareThreadsSleepUntilTheirWorkComes) {
 }
 
 TEST(TaskCrew, AFrontsEdgeBorrowsTheLastWorkersCoresOnlyWhileItNeedsThem) {
-  const ThreadPlan host{
-      .workers = 5, .io_threads = 2, .lent_cores = 2, .own_cores = {9, 8, 7, 6, 5, 4, 3}, .nap = 0ns};
+  const ThreadPlan host{.workers = 5,
+                        .io_threads = 2,
+                        .lent_cores = 2,
+                        .own_cores = {9, 8, 7, 6, 5, 4, 3},
+                        .keeps_time = true,
+                        .nap = 0ns};
   EXPECT_EQ(host.of_background().own_cores, (Cores{9, 8, 7, 6, 5}));
   EXPECT_EQ(host.of_front().own_cores, (Cores{4, 3, 5, 6}));
 
@@ -191,6 +196,56 @@ TEST(TaskCrew, AFrontsEdgeBorrowsTheLastWorkersCoresOnlyWhileItNeedsThem) {
   EXPECT_EQ(crew->borrowed_cores(), 2);
   crew.after(10s, 0.1);
   EXPECT_EQ(crew->borrowed_cores(), 0);
+}
+
+TEST(TaskCrew, ABusyFrontBorrowsCoresForItsWindowsAndFewerOnceTheLeadIsShort) {
+  const ThreadPlan host{.workers = 5,
+                        .io_threads = 2,
+                        .lent_cores = 3,
+                        .own_cores = {9, 8, 7, 6, 5, 4, 3},
+                        .keeps_time = true,
+                        .nap = 0ns};
+  CrewUnderLoad crew{host.of_front()};
+  crew.after(1s, 0.3, 0.3);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
+  EXPECT_EQ(crew.after(1s, 0.3, 0.6), 1);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+  EXPECT_FALSE(crew->has(2) || crew->stands_by(2));
+
+  crew.run_short_of_lead();
+  crew.after(100ms, 0.3, 0.6);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
+  crew.after(1s, 0.3, 0.9);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+  // The edge goes first.
+  EXPECT_EQ(crew.after(1s, 9, 9), 4);
+  EXPECT_EQ(crew->borrowed_cores(), 3);
+}
+
+TEST(TaskCrew, AFrontWithNoCoreForTheEdgeTakesNoneUntilItIsNeeded) {
+  const ThreadPlan host{.workers = 3,
+                        .io_threads = 1,
+                        .lent_cores = 1,
+                        .own_cores = {4, 3, 2, 1},
+                        .keeps_time = true,
+                        .nap = 0ns};
+  CrewUnderLoad crew{host.of_front()};
+  EXPECT_TRUE(crew->is_off_duty(1));
+  EXPECT_EQ(crew.after(1s, 0.6), 1);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+}
+
+TEST(ThreadPlan, TheBuildersCoreGoesToTheBackgroundsFirstThread) {
+  const ThreadPlan host{.workers = 2,
+                        .io_threads = 2,
+                        .uses_builders_core = true,
+                        .own_cores = {4, 3, 2, 1},
+                        .keeps_time = true,
+                        .other_cores = {0}};
+  EXPECT_EQ(host.of_background().own_cores, (Cores{0, 4, 3}));
+  EXPECT_EQ(host.of_background().threads(), 3);
+  EXPECT_EQ(host.of_front().own_cores, (Cores{2, 1}));
+  EXPECT_FALSE(host.of_front().gives_way(0));
 }
 
 TEST(TaskCrew, ThreadsThatMayPollDoSoOnlyWhileTasksKeepThemBusy) {
