@@ -124,6 +124,41 @@ def test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt(skein):
     assert not any(row["rough"] for row in rows if row["sent_ns"] > 800 * MS)
 
 
+def test_a_link_that_turns_hot_has_only_the_tokens_that_the_background_left(skein):
+    ring = RINGS["one"]
+    settings = ring_settings(ring, 90)
+    settings["isl"]["burst"] = "2 MB"
+    settings["traffic"].append({**settings["traffic"][0], "stop": "600 ms"})
+    settings["events"].append({"at": "0 s", "until": "1 s", "link": ["r/0/3", "r/0/4"], "down": True})
+    packets = ring_packets(ring, 40, range(1000 * MS, 2000 * MS), seed=1)
+    wait, loss = figures(run(skein, settings, packets, {}), "e0")
+    found = figures(run(skein, settings, packets, listed(ring)), "e0")
+    assert wait > 10 and found == (pytest.approx(wait, abs=0.05), pytest.approx(loss, abs=0.3))
+
+
+def test_a_pair_that_a_command_names_is_not_rough_in_its_first_lead(skein):
+    ring = RINGS["one"]
+    settings = {**ring_settings(ring, 45), "apps": [{"on": "e5", "command": "fetch http://e0:80/file"}]}
+    packets = ring_packets(ring, 60, SPAN, seed=1)
+    ahead = run(skein, settings, packets, LEAD)
+    assert ahead.summary["real"]["rough"] == 0
+    assert figures(ahead, "e0") == pytest.approx(figures(run(skein, settings, packets, {}), "e0"), abs=0.3)
+
+
+def test_summaries_tell_a_light_pair_its_wait_at_a_cold_link(skein):
+    settings = ring_settings(RINGS["one"], 30, real_mbps=1, size="64 B")
+    # The link is overloaded only while the pair's route is elsewhere.
+    settings["isl"]["queue"] = "500 ms"
+    settings["traffic"].append({**settings["traffic"][0], "rate": "200 Mbit/s", "stop": "100 ms"})
+    settings["events"].append({"at": "0 s", "until": "100 ms", "link": ["r/0/3", "r/0/4"], "down": True})
+    packets = [(sent, "e0", "e5", 60) for sent in range(100 * MS, 400 * MS, 7_100_000)]
+    exact, ahead = run(skein, settings, packets, {}), run(skein, settings, packets, listed(RINGS["one"]))
+    waits = [row["wait_ns"] for row in exact.packets]
+    assert max(waits) > 100 * MS
+    assert [row["wait_ns"] for row in ahead.packets] == pytest.approx(waits, abs=MS / 4)
+    assert ahead.summary["real"]["rough"] == 0
+
+
 def test_a_short_queue_drops_packets_at_a_moderate_load(skein):
     ring = RINGS["one"]
     settings, packets = ring_settings(ring, 600, real_mbps=10), ring_packets(ring, 5, SPAN, seed=1)

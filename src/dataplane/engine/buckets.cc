@@ -425,11 +425,12 @@ void Buckets::count_lately_used() {
   }
 }
 
-void Buckets::show_busy_after(TickTime time,
+void Buckets::show_busy_after(TickTime time, std::span<const uint64_t> only,
                               const std::function<void(NodeId, uint32_t, TickTime)>& look) const {
   const Slot& slot = *epoch_->slot;
   for (uint32_t word = 0; word < refreshed_.size(); ++word) {
-    for (uint64_t bits = refreshed_[word]; bits != 0; bits &= bits - 1) {
+    for (uint64_t bits = refreshed_[word] & (only.empty() ? UINT64_MAX : only[word]); bits != 0;
+         bits &= bits - 1) {
       const uint32_t number = word * 64 + std::countr_zero(bits);
       const NodeId router{number};
       const bool is_satellite = network_.is_satellite(router);

@@ -176,8 +176,16 @@ class Buckets {
   RouterCounts& counts_of(NodeId router) { return store_.counts[worker_][index_of(router)]; }
 
   // Gives `look` each of its buckets that has had a packet in this epoch, or in the last, and is busy after
-  // `time`: its router, its link or else kNoSuchLink, and until when.
-  void show_busy_after(TickTime time, const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
+  // `time`: its router, its link or else kNoSuchLink, and until when. Unless it is empty, `only` has a
+  // bit for each router to look at.
+  void show_busy_after(TickTime time, std::span<const uint64_t> only,
+                       const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
+
+  // When a packet that reaches the router then comes to its link, as far as the router's bucket tells.
+  TickTime start_of_links(NodeId router, TickTime now) const {
+    const TickTime busy_until = routers_[index_of(router)].busy_until;
+    return busy_until == kBarred ? now : std::max(now, busy_until);
+  }
 
   double sample_weight() const { return sample_weight_; }
   // The most that a router's counts have room for.

@@ -115,11 +115,23 @@ void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   my_.buckets.bring_up_to_date(from);
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
-  own = std::max(own, busy_until);
-  if (from == to) return cold_satellites_[index_of(from)].note_summary(now);
-  // Packets come to a link as they leave its satellite's bucket.
-  const TickTime leaves = my_.buckets.routers()[index_of(from)].busy_until;
-  cold_link(link).note_summary(leaves == kBarred || leaves < now ? now : from_ticks(leaves));
+  const bool is_own = from == to;
+  if ((is_own ? hot_->satellites[index_of(from)] : hot_->links[link]) != 0) {
+    own = std::max(own, busy_until);
+    return;
+  }
+  ColdBucket& cold = is_own ? cold_satellites_[index_of(from)] : cold_link(link);
+  const TickTime start = is_own ? now : my_.buckets.start_of_links(from, now);
+  const Ticks backlog = busy_until - now;
+  if (backlog > kNoticeableWait &&
+      std::ranges::binary_search(hot_->followed,
+                                 is_own ? index_of(from) : bucket_of_link(my_.network, link))) {
+    const float load = is_own ? hot_->satellite_loads[index_of(from)] : hot_->link_loads[link];
+    own = std::max(own, cold.follow(start, backlog, load, my_.buckets.limiter_between(from, to)));
+  } else {
+    own = std::max(own, start + backlog);
+    cold.doubt(start);
+  }
 }
 
 void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys) {

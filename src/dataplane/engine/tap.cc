@@ -7,6 +7,7 @@ void Tap::adopt(const Epoch& epoch) {
   hot_ = &lead_.plan.of(epoch);
   budget_.adopt(epoch, *hot_);
   backdater_.adopt(epoch);
+  for (const uint32_t bucket : hot_->buckets->turn_hot) hand_over(bucket);
   has_hot_router_ = false;
   const Slot& slot = *epoch.slot;
   const HotBuckets& hot = *hot_->buckets;
@@ -15,6 +16,21 @@ void Tap::adopt(const Epoch& epoch) {
   for (uint32_t uplink = slot.first_link[hot.satellites.size()]; uplink < hot.links.size(); ++uplink)
     has_hot_router_ |=
         (hot.links[uplink] | hot.approaches[uplink]) != 0 && buckets_.runs(slot, slot.links[uplink].to);
+}
+
+// A bucket that turns hot starts as the background has left it, with its tokens.
+void Tap::hand_over(uint32_t bucket) {
+  const Slot& slot = *epoch_->slot;
+  const auto satellites = static_cast<uint32_t>(hot_->buckets->satellites.size());
+  const bool is_own = bucket < satellites;
+  const Link ends = is_own ? Link{NodeId{bucket}, NodeId{bucket}} : slot.links[bucket - satellites];
+  if (!buckets_.runs(slot, index_of(ends.from) < satellites ? ends.from : ends.to)) return;
+  buckets_.bring_up_to_date(ends.from);
+  const TickTime busy_until =
+      is_own ? buckets_.routers()[bucket].busy_until : buckets_.link_busy_until(bucket - satellites);
+  if (busy_until != kBarred &&
+      busy_until > epoch_->start - buckets_.limiter_between(ends.from, ends.to).burst)
+    page_->summaries.push_back({ends.from, ends.to, busy_until});
 }
 
 // Here, or at the end of approaches alone.
@@ -67,7 +83,6 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
   }
 }
 
-// A bucket that turns hot with the next epoch starts from its last summary.
 void Tap::close_window(RunTime now) {
   if (!Feed::starts_page(now)) return;
   closed_until_ = backdater_.close(now);
@@ -76,22 +91,21 @@ void Tap::close_window(RunTime now) {
   page_ = &lead_.feed.page(buckets_.worker(), now);
   lead_.spares.renew(page_->copies, last_copies + last_copies / 8);
   page_->summaries.clear();
-  if (now.time_since_epoch() % kSummaryEvery == Nanos{0} || now == epoch_->end) summarise(now);
+  const bool is_of_all = now.time_since_epoch() % kSummaryEvery == Nanos{0} || now == epoch_->end;
+  summarise(now, is_of_all ? std::span<const uint64_t>{} : hot_->followed);
 }
 
 // A managed queue that holds packets does not tell how many.
-void Tap::summarise(RunTime now) {
+void Tap::summarise(RunTime now, std::span<const uint64_t> only) {
   const HotBuckets& hot = *hot_->buckets;
   const TickTime noticeable = now + kNoticeableWait;
-  buckets_.show_busy_after(noticeable, [&](NodeId router, uint32_t link, TickTime busy_until) {
+  buckets_.show_busy_after(noticeable, only, [&](NodeId router, uint32_t link, TickTime busy_until) {
     const bool is_own = link == kNoSuchLink;
     if ((is_own ? hot.satellites[index_of(router)] : hot.links[link]) != 0) return;
-    // A link is booked from when its packets will leave their satellite's bucket. That part is no backlog.
-    const TickTime starts = buckets_.routers()[index_of(router)].busy_until;
-    if (!is_own && busy_until != kBarred && starts != kBarred && busy_until <= starts + kNoticeableWait)
-      return;
-    page_->summaries.push_back({router, is_own ? router : epoch_->slot->links[link].to,
-                                busy_until == kBarred ? noticeable : busy_until});
+    const NodeId to = is_own ? router : epoch_->slot->links[link].to;
+    if (busy_until == kBarred) return page_->summaries.push_back({router, to, noticeable});
+    const Ticks backlog = busy_until - (is_own ? now : buckets_.start_of_links(router, now));
+    if (backlog > kNoticeableWait) page_->summaries.push_back({router, to, now + backlog});
   });
 }
 

@@ -35,7 +35,8 @@ class Tap {
 
  private:
   bool meets_hot_bucket(const Packet& packet);
-  void summarise(RunTime now);
+  void hand_over(uint32_t bucket);
+  void summarise(RunTime now, std::span<const uint64_t> only);
 
   Lead& lead_;
   Buckets& buckets_;

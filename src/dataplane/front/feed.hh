@@ -19,10 +19,11 @@ struct Copy {
   uint8_t part = 0;    // Of the satellite that runs its router: see front_cut.hh.
 };
 
-// A cold bucket that has a noticeable backlog in the background. With `from` as `to`, a satellite's own.
+// A cold bucket that has a noticeable backlog in the background, or one that turns hot. With `from` as `to`,
+// a satellite's own.
 struct BucketSummary {
   NodeId from{}, to{};
-  TickTime busy_until{};
+  TickTime busy_until{};  // For a cold link, as if its satellite's bucket had no backlog.
 };
 
 inline constexpr Nanos kSummaryEvery = std::chrono::milliseconds{10};

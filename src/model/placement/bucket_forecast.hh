@@ -36,11 +36,9 @@ class BucketForecast {
   };
   std::span<const Passage> passages() const { return passages_; }
   size_t samples() const { return samples_.size(); }
-  // The hops that packets take in a second from the first of these buckets on their way to the last. With
-  // `to_ends`, or where routes fork, it is to the way's end. The `approaches`, by link, count if a packet
-  // takes only those up to its first.
-  double hops_through(std::span<const uint8_t> is_chosen, std::span<const uint8_t> approaches,
-                      bool to_ends = false) const;
+  double packets_per_s(uint32_t sample) const { return samples_[sample].packets_per_s; }
+  double hops_per_s() const { return hops_per_s_; }  // Of all the flows.
+  bool has_forks() const { return has_forks_; }
 
  private:
   const Network& network_;
@@ -50,6 +48,7 @@ class BucketForecast {
 
   uint32_t slot_number_ = UINT32_MAX;
   bool has_forks_ = false;
+  double hops_per_s_ = 0;
   std::vector<bool> is_sending_;  // For each entry.
   std::vector<Offer> offers_;
   std::vector<Passage> passages_;

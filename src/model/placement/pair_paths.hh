@@ -32,13 +32,15 @@ class PairPaths {
     size_t walks_without_detours = 0;
     bool is_listed = false;
     float seen_bps = 0;
+    RunTime guessed_until{};  // Until then, too little of it has been seen to go by.
   };
 
   explicit PairPaths(const Network& network) : network_(network) {}
 
-  // With either, it has a way from the next update() on.
+  // With any of these, it has a way from the next update() on.
   void list(TalkingPair pair) { add(pair).is_listed = true; }
-  void see(PairRate seen);
+  void expect(TalkingPair pair) { add(pair).guessed_until = kNever; }
+  void see(PairRate seen, RunTime now);
   // Epochs come in order. Early in a slot, the packets that were on the last slot's routes go on from
   // wherever they are: those are the detours.
   void update(const Epoch& epoch);
@@ -46,7 +48,7 @@ class PairPaths {
   const std::map<TalkingPair, Way>& ways() const { return ways_; }
   // For each bucket, the rate that it must spare for the pairs. A listed one may fill its sender's link
   // at any time, or its receiver's if the sender is a server. Any may send as much again as it has been seen
-  // to.
+  // to. Of the expected ones that have yet to be measured, one at a time may fill such a link.
   std::vector<float> most_bps(const Epoch& epoch) const;
 
  private:

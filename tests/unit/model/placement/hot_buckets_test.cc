@@ -116,6 +116,30 @@ TEST(HotBuckets, CountEachListedSendersLinkOnce) {
   EXPECT_THAT(hot_with(R"(["e0", "e4"])", {{"e0", "e4", 20}}), ElementsAre(2));
 }
 
+TEST(HotBuckets, CountOneNamedPairAtItsLinksRateUntilItHasBeenMeasured) {
+  const std::string apps = R"(apps = [{on = "e0", command = "ping e4"}, {on = "e1", command = "ping e4"}])";
+  HotRing ring{apps + load(1, 2, 65) + load(2, 3, 75)};
+  for (int epoch = 0; epoch < 40; ++epoch) EXPECT_THAT(ring.next(), ElementsAre(2));
+  ring.next({{"e0", "e4", 1}, {"e4", "e1", 1}});
+  for (int epoch = 0; epoch < 30; ++epoch) EXPECT_THAT(ring.next(), ElementsAre(2));
+  for (int epoch = 0; epoch < 3; ++epoch) ring.next();
+  EXPECT_THAT(ring.next(), IsEmpty());
+}
+
+TEST(HotBuckets, AreFollowedOnAPathUnlessAHeavyPairChangesTheirBackground) {
+  const auto followed_with = [](float mbps) {
+    HotRing ring{load(0, 3, 20) + load(0, 1, 65)};
+    ring.next({{"e0", "e4", mbps}});
+    std::vector<uint8_t> by_link(ring.last->links.size());
+    for (const uint32_t bucket : ring.last->followed) {
+      if (bucket >= 24) by_link[bucket - 24] = 1;
+    }
+    return ring.marked(by_link);
+  };
+  EXPECT_THAT(followed_with(5), ElementsAre(1, 2, 3));
+  EXPECT_THAT(followed_with(20), ElementsAre(3));
+}
+
 TEST(HotBuckets, IncludeAShortQueueAndAManagedOne) {
   const auto hot_with = [](std::string_view setting) {
     const std::string event =
