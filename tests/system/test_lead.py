@@ -55,19 +55,15 @@ def test_each_pair_waits_and_loses_as_in_the_exact_model(skein, name, load, real
     assert ahead.summary["real"]["rough"] == 0 and not ahead.summary["exact"]
 
 
-# With the far load, the front has no room to carry copies to their ends before each slot ends.
-@pytest.mark.parametrize("far_mbps", [0.01, 400])
-def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_model(skein, far_mbps):
+def moving_sky(flows, gateway):
+    """Slots last 300 ms. Each flow has its ends, its Mbit/s and its packets' size."""
     places = {"w": (40, -5), "e": (45, 35), "x": (-40, 150), "y": (-40, -90)}
-    flows = [("w", "e", 45, 300), ("e", "gateway", 45, 300), ("x", "y", far_mbps, 64)]
-    link = {"rate": "50 Mbit/s", "queue": "20 ms"}
     shell = {"name": "s", "altitude": "1000 km", "inclination": 53, "planes": 16, "per_plane": 16}
-    settings = {
+    return {
         "time": {"dilation": 150, "epoch": "20 ms"},
         "handover": {"slot": "45 s"},
         "shells": [{**shell, "phasing": 1}],
-        "isl": link,
-        "gateway": {**link, "antennas": 1},
+        "gateway": gateway,
         "gateways": [{"name": "g", "lat": 48, "lon": 8}],
         "endpoints": [
             *({"name": name, "lat": lat, "lon": lon} for name, (lat, lon) in places.items()),
@@ -79,7 +75,7 @@ def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_mode
         ],
         "traffic": [
             {
-                "from": f"at-{a}",
+                "from": f"at-{a}" if a in places else a,
                 "to": f"at-{b}" if b in places else b,
                 "rate": f"{mbps} Mbit/s",
                 "size": f"{size} B",
@@ -87,6 +83,23 @@ def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_mode
             for a, b, mbps, size in flows
         ],
     }
+
+
+def test_the_queue_of_a_cold_uplink_whose_antenna_turns_joins_a_hot_one(skein):
+    flows = [("gateway", "e", 90, 300), ("gateway", "w", 30, 300)]
+    settings = moving_sky(flows, {"rate": "50 Mbit/s", "queue": "100 ms", "antennas": 4})
+    packets = [(sent, "v", "w", 200) for sent in SPAN[::1_003_000]]
+    wait, loss = figures(run(skein, settings, packets, {}), "v")
+    found = figures(run(skein, settings, packets, {**LEAD, "pairs": [["v", "w"]]}), "v")
+    assert wait > 5 and found == (pytest.approx(wait, abs=0.15), pytest.approx(loss, abs=0.3))
+
+
+# With the far load, the front has no room to carry copies to their ends before each slot ends.
+@pytest.mark.parametrize("far_mbps", [0.01, 400])
+def test_queues_that_real_load_fills_pass_through_handovers_as_in_the_exact_model(skein, far_mbps):
+    flows = [("w", "e", 45, 300), ("e", "gateway", 45, 300), ("x", "y", far_mbps, 64)]
+    link = {"rate": "50 Mbit/s", "queue": "20 ms"}
+    settings = {**moving_sky(flows, {**link, "antennas": 1}), "isl": link}
     draw = random.Random(1)
     packets = [(sent, a, b, 500) for a, b in ("we", "ev") for sent in draw.sample(SPAN, 7000)]
     exact = run(skein, settings, packets, {})

@@ -280,9 +280,9 @@ void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_t
   overflow(std::move(packet), now, bucket_to, rule);
 }
 
-void Forwarder::count_return(const Packet& packet, RunTime reached) {
+void Forwarder::count_return(const Packet& packet, NodeId to, RunTime reached) {
   counts_for(packet, packet.course.node()).count_return(my_.fates.lump_of(packet, reached));
-  if (my_.tap != nullptr) my_.tap->note_return(packet);
+  if (my_.tap != nullptr) my_.tap->note_return(packet, to);
 }
 
 void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {
@@ -391,7 +391,7 @@ void Forwarder::cross(TimedHop&& hop) {
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
   if (hop.booking.stays) {
-    count_return(packet, hop.reached);
+    count_return(packet, to, hop.reached);
     if (hop.booking.missed_turn == kNever) return send_on(arrival);
     const RunTime again = time_to_pass_on(my_.setup.network, *my_.cursor.at(arrival).slot,
                                           packet.course.node(), to, hop.booking.missed_turn);

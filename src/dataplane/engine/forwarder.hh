@@ -90,7 +90,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
                        Nanos waited) override;
   void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
-  void count_return(const Packet& packet, RunTime reached) override;
+  void count_return(const Packet& packet, NodeId to, RunTime reached) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);

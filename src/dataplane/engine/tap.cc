@@ -4,6 +4,7 @@ namespace skein {
 
 void Tap::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
+  slot_ = epoch.slot;
   hot_ = &lead_.plan.of(epoch);
   budget_.adopt(epoch, *hot_);
   backdater_.adopt(epoch);
@@ -81,6 +82,16 @@ void Tap::copy(std::span<const Packet> due, RunTime window_start) {
       backdater_.file(*packet, identity, HopBudget::limit(packet->course, hops), window_start);
     identity.set_copied(hops > 1);
   }
+}
+
+void Tap::note_return(const Packet& packet, NodeId to) {
+  const HotBuckets& hot = *hot_->buckets;
+  const uint32_t router = index_of(packet.course.node());
+  if (hot_->routers[router] == 0) return;
+  const uint32_t link = slot_->find_link(packet.course.node(), to);
+  if ((router < hot.satellites.size() && hot.satellites[router] != 0) || link == kNoSuchLink ||
+      hot.links[link] != 0)
+    keys_.buffers[packet.buffer()].set_copied(true);
 }
 
 void Tap::close_window(RunTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "dataplane/engine/backdater.hh"
@@ -24,10 +25,9 @@ class Tap {
   void adopt(const Epoch& epoch);
   // Before their hops, copies the packets that are about to meet a hot bucket, and have no copy on its way.
   void copy(std::span<const Packet> due, RunTime window_start);
-  // For a packet that waited for a link in vain, and is to look up its route again. Its copy does so too.
-  void note_return(const Packet& packet) {
-    if (hot_->routers[index_of(packet.course.node())] != 0) keys_.buffers[packet.buffer()].set_copied(true);
-  }
+  // For a packet that waited in vain for its link to `to`, and is to look up its route again. If it has a
+  // copy there, that does so too. It may come as the next epoch starts, before adopt().
+  void note_return(const Packet& packet, NodeId to);
   // Once the worker has run the windows before `now`.
   void close_window(RunTime now);
   // Gives the front the pages that are closed.
@@ -44,6 +44,7 @@ class Tap {
   HopBudget budget_;
   Backdater backdater_;
   const Epoch* epoch_ = nullptr;
+  std::shared_ptr<const Slot> slot_;
   const HotSet* hot_ = nullptr;
   bool has_hot_router_ = false;
   RunTime closed_until_{};
