@@ -37,6 +37,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Changing a group whose queues are long](long-queues.md) | Why only packets with a long wait are held, and the three rules for terminals' queues did not become one |
 | [When an endpoint's queue decides](last-hop-queues.md) | Tail drop, head drop and FQ-CoDel on an endpoint's link |
 | [Where synthetic packets come from](births.md) | Who draws synthetic packets, and when |
+| [Demand matrices](demand-matrices.md) | Demands as ordinary flows, tallies for a million rows, and LEOCraft's stretch to 0.1% |
 | [Background users that back off](users-that-back-off.md) | TCP in 128 bytes at fixed keepers, beside Linux's own; a cost that missed its aim |
 | [Drawing births at a cost that follows packets, not flows](thin-flows.md) | One draw for each packet of an on/off flow |
 | [Work that every host repeats](other-hosts-flows.md) | Passing over other hosts' packets a burst at a time, and why routes stay on every host |

@@ -71,8 +71,15 @@ inline auto fields(RunHeader& r) {
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
                   r.has_controller, r.fleets, r.apps, r.least_sample, r.allows_lead, r.background.sample,
-                  r.background.lead, r.background.slack, r.background.withheld);
+                  r.background.lead, r.background.slack, r.background.withheld, r.demand_ends);
 }
+inline auto fields(DemandRow& r) {
+  DemandTally& t = r.tally;
+  return std::tie(r.entry, r.from, r.to, r.rate_bps, r.start, r.stop, r.is_sampled, t.delivered, t.queue_full,
+                  t.no_link, t.dropped_bytes, t.delivered_bytes, t.delay_us, t.delay_rest_ns, t.distance_m,
+                  t.least_delay, t.most_delay, t.bins);
+}
+inline auto fields(DemandRows& r) { return std::tie(r.first, r.rows); }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
 }

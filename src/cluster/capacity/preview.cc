@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "cluster/capacity/phases.hh"
 #include "cluster/capacity/real_load.hh"
@@ -154,10 +155,10 @@ double sample_in_view(const Preview& preview) {
 
 Json sample_json(const Preview& preview) {
   const Scenario& scenario = preview.network.scenario();
-  Json whole = Json::array();
-  for (size_t entry = 0; entry < scenario.traffic.size(); ++entry)
-    if (!scenario.traffic[entry].can_be_sampled) whole.push_back(entry);
-  const bool has_any = whole.size() < scenario.traffic.size();
+  std::set<uint32_t> whole;
+  for (const Traffic& traffic : scenario.traffic)
+    if (!traffic.can_be_sampled) whole.insert(traffic.listed_as);
+  const bool has_any = std::ranges::any_of(scenario.traffic, &Traffic::can_be_sampled);
   return {{"given", scenario.background.sample},
           {"least", has_any ? least_sample(preview.network, preview.demand).rounded() : 1},
           {"of_waits", sample_in_view(preview)},

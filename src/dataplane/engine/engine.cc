@@ -7,6 +7,7 @@
 #include "base/session_priority.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/engine/birth_drawer.hh"
+#include "dataplane/engine/demand_meter.hh"
 #include "dataplane/engine/front.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/wait_meter.hh"
@@ -106,6 +107,10 @@ struct Engine::Parts {
                                 handoffs,       mover,    uplink_mover, lull,   users.get(), lead.get()};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
+    if (setup.network.scenario().record_demands)
+      demands.emplace(setup.network, setup.demand, setup.threads.slabs());
+    for (unsigned number = 0; demands && number < workers.size(); ++number)
+      workers[number]->count_demands_by(demand_meters.emplace_back(*demands, number));
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       scheduler.emplace_back(*this, number);
     if (lead && setup.has_front()) front = std::make_unique<Front>(given, shared);
@@ -213,6 +218,8 @@ struct Engine::Parts {
   std::optional<SessionPriority> priority;
   std::optional<Border> border;
   std::unique_ptr<UserStore> users;
+  std::optional<DemandStore> demands;
+  std::deque<DemandMeter> demand_meters;
   std::unique_ptr<Lead> lead;
   std::unique_ptr<Front> front;
   std::optional<FeedPort> feed_port;
@@ -369,6 +376,11 @@ std::vector<LinkLoads> Engine::take_loads() { return parts_->buckets.loads.take(
 std::vector<Waits> Engine::take_waits() {
   if (parts_->front && parts_->workers_meter) parts_->workers_meter->take();
   return parts_->wait_meter().take();
+}
+
+std::vector<DemandTally> Engine::take_demands() {
+  for (DemandMeter& meter : parts_->demand_meters) meter.finish();
+  return parts_->demands.value().take();
 }
 
 Effort Engine::take_effort() {

@@ -13,6 +13,8 @@
 
 namespace skein {
 
+class DemandMeter;
+
 // One synthetic packet's term in the digest. Terms are summed, so order does not matter.
 inline uint64_t digest_term(uint64_t flow, int64_t born_ns, Fate fate, int64_t end_ns) {
   return key_of(flow, born_ns, end_ns * 4 + static_cast<int64_t>(fate));
@@ -99,6 +101,8 @@ class Fates {
                                   : counts.host_lost);
     totals.synthetic_hops += hops;
     totals.synthetic_digest += digest_term(identity, fate, time);
+    if (demands != nullptr) [[unlikely]]
+      count_in_demand(identity, fate);
   }
 
   [[gnu::always_inline]] void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host,
@@ -116,12 +120,15 @@ class Fates {
   const Totals& count_in_flight();
 
   Totals totals;
+  DemandMeter* demands = nullptr;  // Only with record.demands.
   // The last rows that a cell will record count as in flight.
   bool has_more_to_record = false;
   // So do the births that are set aside on its shelves.
   bool awaits_births = false;
 
  private:
+  void count_in_demand(const Identity& identity, Fate fate) const;
+
   const Demand& demand_;
   BufferPool& pool_;
   const Exchange& exchange_;

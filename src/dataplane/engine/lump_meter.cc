@@ -22,8 +22,10 @@ void LumpMeter::record() {
 }
 
 LumpError& LumpMeter::sums_of_whole(const Packet& packet) {
-  if (!packet.is_real())
-    return of_whole_[{.entry = setup_.demand.entry_of(pools_.buffers[packet.buffer()].flow)}];
+  if (!packet.is_real()) {
+    const uint32_t entry = setup_.demand.entry_of(pools_.buffers[packet.buffer()].flow);
+    return of_whole_[{.entry = setup_.network.scenario().traffic[entry].listed_as}];
+  }
   const Entry& entry = pools_.real[packet.buffer()].entry;
   return of_whole_[{entry.from, entry.to}];
 }

@@ -45,6 +45,8 @@ class Worker final : public Task {
 
   Worker(const Shared& shared, unsigned number);
 
+  // It must outlive this.
+  void count_demands_by(DemandMeter& meter) { fates_.demands = &meter; }
   // Makes its counts exact, once no thread runs it.
   void finish();
   void add_to(Census& census);

@@ -39,7 +39,13 @@ void warn_of_late_starts(Reading& reading) {
     }
   };
   warn("apps", scenario.apps, [&](const App& app) { return RunTime{app.start} >= end; });
-  warn("traffic", scenario.traffic, [&](const Traffic& traffic) { return traffic.start >= end; });
+  // An entry with a matrix has its earliest span of time there, and the others after the last entry.
+  const size_t listed =
+      scenario.traffic.empty()
+          ? 0
+          : std::ranges::max_element(scenario.traffic, {}, &Traffic::listed_as)->listed_as + 1;
+  warn("traffic", std::span{scenario.traffic}.first(listed),
+       [&](const Traffic& traffic) { return traffic.start >= end; });
   warn("events", scenario.events, [&](const Event& event) { return event.at >= end; });
 }
 
@@ -85,6 +91,10 @@ void read_record(Section& section, Scenario& scenario) {
   scenario.record_buckets = section.flag("buckets", false);
   scenario.record_pcap = section.flag("pcap", false);
   scenario.control.records_loads = section.has("loads") && section.flag("loads", false);
+  const bool has_matrix =
+      std::ranges::any_of(scenario.traffic, [](const Traffic& one) { return one.matrix != nullptr; });
+  scenario.record_demands =
+      (section.has("demands") ? section.flag("demands", false) : has_matrix) && scenario.demands > 0;
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,
@@ -117,7 +127,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           read_traffic, size_least_queues, read_background, prepare_sample, read_events,
                           read_route_tables, read_changes, read_routing})
     step(reading);
-  read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
+  read_record(top.table("record", {"hops", "buckets", "loads", "demands", "pcap"}), reading.scenario);
   check_lead(reading);
   check_slack(reading);
   read_study(reading);

@@ -128,6 +128,9 @@ LatLon read_place(Section& section);
 // Refuses `key` if it brings satellites and gateways past their limit.
 void count_routers(Reading& reading, size_t more, const Section& section, std::string_view key);
 
+inline constexpr std::string_view kNoGateways =
+    R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
+
 inline constexpr Range kRunTimes{Dimension::kTime, "0 s", "24 h"};
 inline constexpr Range kDelays{Dimension::kTime, "0 s", "10 s"};
 inline constexpr Range kShares{Dimension::kFraction, "0 %", "100 %"};

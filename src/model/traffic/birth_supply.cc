@@ -39,9 +39,12 @@ void BirthSupply::make_bins() {
 }
 
 GeneratorScratch BirthSupply::make_scratch() const {
-  size_t most = 0;
-  for (const BirthChunk& chunk : chunks_) most = std::max(most, chunk.room);
-  return {demand_, BirthChunk::kMostFlows, most};
+  size_t flows = BirthChunk::kUsualFlows, births = 0;
+  for (const BirthChunk& chunk : chunks_) {
+    flows = std::max<size_t>(flows, chunk.end_flow - chunk.first_flow);
+    births = std::max(births, chunk.room);
+  }
+  return {demand_, flows, births};
 }
 
 // Block n reuses the buffers of block n - 2.

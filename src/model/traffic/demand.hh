@@ -22,6 +22,9 @@ class Demand {
   // The open-loop ones, whose births are drawn ahead. Those from terminals come first, by sender; then those
   // from gateways, by receiver; then those from satellites.
   const std::vector<Flow>& flows() const { return flows_; }
+  // With record.demands, each one's row of demands.csv.
+  const std::vector<uint32_t>& rows_of_flows() const { return rows_; }
+  bool is_from_terminal(const Flow& flow) const { return index_of(flow.from) >= first_terminal_; }
   // A satellite's flow to its nearest gateway has a further number for each gateway but the first, so that a
   // packet's destination follows from its flow.
   uint32_t number_towards(uint32_t flow, NodeId gateway) const {
@@ -50,7 +53,7 @@ class Demand {
     return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
                                        : flow_to_later_gateway(flow).entry;
   }
-  // The sum over all flows.
+  // The sum over all flows: see PeakLoad.
   double packets_per_s() const { return packets_per_s_; }
 
   // The DSCP, above two bits of ECN, with which a flow's packets are sent.
@@ -108,7 +111,8 @@ class Demand {
   std::vector<uint16_t> only_sizes_;  // For each entry.
   std::vector<double> weights_;       // The same.
   std::vector<Flow> flows_, forecast_;
-  uint32_t first_gateway_, satellites_flows_ = 0;
+  std::vector<uint32_t> rows_;
+  uint32_t first_gateway_, first_terminal_, satellites_flows_ = 0;
   Connections connections_;
   double packets_per_s_ = 0, sample_weight_ = 1;
   bool has_mixed_sizes_ = false, has_whole_beside_sample_ = false;

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "model/scenario/peak_load.hh"
 #include "model/scenario/queue_horizon.hh"
 #include "model/traffic/gaps.hh"
 
@@ -161,12 +162,13 @@ void require_sound_sample(const Network& network, const Demand& demand) {
 }
 
 double share_for_sample(const Network& network, const Demand& demand) {
-  double in_sample = 0, as_whole = 0;
+  PeakLoad sampled, whole;
   for (const Traffic& traffic : network.scenario().traffic) {
     if (!traffic.can_be_sampled) continue;
-    in_sample += traffic.rate_bps / 8 / mean_lump_bytes(network.scenario(), traffic);
-    as_whole += traffic.rate_bps / 8 / mean_packet_bytes(traffic);
+    sampled.add(traffic, traffic.rate_bps / 8 / mean_lump_bytes(network.scenario(), traffic));
+    whole.add(traffic, traffic.rate_bps / 8 / mean_packet_bytes(traffic));
   }
+  const double in_sample = sampled.peak(), as_whole = whole.peak();
   return as_whole > 0 ? as_whole / (as_whole + std::max(demand.packets_per_s() - in_sample, 0.0)) : 0;
 }
 

@@ -127,7 +127,7 @@ class Model {
     }
     for (uint32_t connection = 0; connection < connections_.all().size(); ++connection)
       users_.close_sender(connection);
-    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies, tallies_};
+    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies, tallies_, flow_ends_};
   }
 
  private:
@@ -268,6 +268,8 @@ class Model {
     totals_.synthetic.delivered += fate == Fate::kDelivered ? 1 : 0;
     totals_.synthetic.queue_full += fate == Fate::kQueueFull ? 1 : 0;
     totals_.synthetic.no_link += fate == Fate::kNoLink ? 1 : 0;
+    if (network_.scenario().record_demands)
+      flow_ends_.push_back({event.packet.flow, fate, event.time - event.packet.born - event.parked});
     totals_.synthetic_hops += event.hops;
     totals_.synthetic_digest += digest_term(event.packet, fate, event.time);
   }
@@ -1244,6 +1246,7 @@ class Model {
   std::vector<Ending> endings_;
   std::vector<Passage> by_downlinks_, by_antennas_;
   Totals totals_;
+  std::vector<FlowEnd> flow_ends_;
   PeriodTallies tallies_;
 };
 
