@@ -136,3 +136,7 @@ On one of Halyard's hosts, of all eight cores' time: hops, their sort and births
 - **Mainsail is a clean pipeline** behind its slowest host, which stayed a quarter over the mean, since no slot started. No host waited for its routes in this run.
 
 Mainsail at 0.3 with no applications, or 95 M packets a second, kept its lead of 2 s for 22 s. It was down to 0.63 s after the slot's start.
+
+## With a lighter front, and cuts under a lead
+
+**The question.** The front now has several slabs and fewer copies, pairs are known from the start, and planes move under a lead. Up to what load is a run on eight guests `valid`, and what fails first?
