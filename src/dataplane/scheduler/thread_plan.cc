@@ -96,8 +96,17 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   plan.other_cores = std::move(shares.shared);
 }
 
+// Workers that doze leave them time enough, which frees a core for the front.
+bool builds_beside_workers(const ThreadPlan& plan) { return plan.dozes && plan.builders < plan.workers; }
+
 // Among busy applications a builder can get a fiftieth of a core: see journal/a-core-for-the-builder.md.
 void keep_builders_cores(ThreadPlan& plan, const Network& network) {
+  if (builds_beside_workers(plan) && !plan.shares_cores()) {
+    plan.kept_cores.assign(plan.own_cores.begin(), plan.own_cores.begin() + plan.workers);
+    plan.other_cores.insert(plan.other_cores.end(), plan.kept_cores.begin(), plan.kept_cores.end());
+    for (Cores* cores : {&plan.kept_cores, &plan.other_cores}) std::ranges::sort(*cores);
+    return;
+  }
   const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
   if ((has_slow_slots || network.scenario().background.has_lead()) && plan.may_move_to.empty() &&
       plan.other_cores.size() >= size_t{2} * plan.builders)
@@ -206,7 +215,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.dozes = request.has_only_front;
   // The network needs cores too, and takes them from whichever threads leave theirs idle.
   const unsigned for_tasks = plan.is_fed_by_network && !pinned
-                                 ? std::min(std::max(plan.edge_shares, set_aside), std::max(room, 2U) - 1)
+                                 ? std::min(std::max(plan.edge_shares, set_aside),
+                                            std::max(room, 2U) - (builds_beside_workers(plan) ? 0 : 1))
                                  : std::max(plan.edge_shares, set_aside);
   const unsigned for_front =
       front_threads * (request.replayed_packets > 0 ? std::clamp(plan.workers / 2, 1U, kMostFrontSlabs) : 1);

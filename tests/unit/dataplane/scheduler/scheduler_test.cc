@@ -317,15 +317,17 @@ Network with_endpoints(unsigned endpoints, const std::vector<std::string>& setti
 
 TEST(ThreadPlan, AFrontThatOtherMachinesFeedLeavesCoresToItsBuilderAndToApplications) {
   const Network network = with_endpoints(40, {"background.lead=2s"});
-  const ThreadPlan plan = plan_threads(network, Demand{network}, {.hosts = 8},
-                                       {.free_cores = 8, .has_network = true, .has_only_front = true});
-  EXPECT_LE(plan.threads(), 4U);
-  EXPECT_GE(plan.of_front().threads(), 2U);
+  const ThreadPlan plan =
+      plan_threads(network, Demand{network}, {.hosts = 8},
+                   {.workers = 2, .free_cores = 8, .has_network = true, .has_only_front = true});
+  EXPECT_EQ(plan.threads(), 5U);
+  EXPECT_EQ(plan.of_front().threads(), 3U);
 
   const ThreadPlan pinned =
       plan_threads(network, Demand{network}, {.hosts = 8},
-                   {.cores = parse_cores("1-16"), .has_network = true, .has_only_front = true});
-  EXPECT_EQ(pinned.kept_cores.size(), 1);
+                   {.cores = parse_cores("1-16"), .workers = 2, .has_network = true, .has_only_front = true});
+  EXPECT_FALSE(pinned.kept_cores.empty());
+  EXPECT_TRUE(std::ranges::includes(pinned.other_cores, pinned.kept_cores));
   EXPECT_TRUE(pinned.of_front().hurries);
   EXPECT_FALSE(pinned.of_background().hurries);
 }
