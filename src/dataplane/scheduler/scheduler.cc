@@ -6,7 +6,6 @@
 #include <thread>
 #include <utility>
 
-#include "dataplane/scheduler/minder.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -45,8 +44,6 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   is_anothers_task_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
-  std::optional<Minder> minder;
-  if (setup_.plan.keeps_time && setup_.plan.threads() == 1 && allowed_cores().size() > 1 && !getenv("NOMIND")) minder_ = &minder.emplace();
   Nanos blocked{0};
   auto start = std::chrono::steady_clock::now();
   while (!finishing.load(std::memory_order_relaxed)) {
@@ -64,7 +61,6 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     // If it lost its core in the middle of a window, every other thread would soon wait for that.
     if (setup_.plan.gives_way(setup_.number)) std::this_thread::yield();
     const auto end = std::chrono::steady_clock::now();
-    if (minder) minder->note(end);
     const Nanos blocked_before = std::exchange(blocked, link_state_time());
     const Nanos taken =
         end - std::exchange(start, end) - std::exchange(slept_, 0ns) - (blocked - blocked_before);
@@ -246,7 +242,7 @@ void SchedulerThread::wait_for_others() {
 
 void SchedulerThread::sleep_for(Nanos span) {
   slept_ += span;
-  minder_ != nullptr ? minder_->sleep_for(span) : std::this_thread::sleep_for(span);
+  std::this_thread::sleep_for(span);
 }
 
 }  // namespace skein

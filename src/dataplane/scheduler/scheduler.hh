@@ -13,8 +13,6 @@
 
 namespace skein {
 
-class Minder;
-
 // What a scheduler's thread needs of the engine, besides slabs and tasks.
 class Groundwork {
  public:
@@ -94,7 +92,6 @@ class SchedulerThread {
   bool is_in_lull_ = false;
   RunTime rested_at_{};  // Offline, when it last gave every task a turn.
   Nanos slept_{0};       // By choice, in this round of its loop.
-  Minder* minder_ = nullptr;  // Only during run().
   AbsenceMeter absences_;
   alignas(64) std::atomic<Nanos> busy_time_{};
   std::atomic<Nanos> task_time_{};
