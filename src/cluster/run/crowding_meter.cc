@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/courtesy.hh"
 #include "dataplane/scheduler/thread_plan.hh"
 
 // See proc(5). A thread or a process may end at any moment, and its files then read as empty.
@@ -74,12 +75,14 @@ Nanos rise(Nanos& last, Nanos now) { return std::max(Nanos{0}, now - std::exchan
 
 void CrowdingMeter::add_to(std::span<Waits> seconds) {
   if (seconds.empty()) return;
+  const Courtesy courtesy;
   const Nanos crowded =
       std::min(rise(waited_, forwarding_threads_waited()), rise(applications_ran_, descendants_ran()));
   for (Waits& second : seconds) second.crowded = crowded / std::ssize(seconds);
 }
 
 Nanos CoreWaitMeter::read() {
+  const Courtesy courtesy;
   std::map<std::string, Nanos> before = std::exchange(waited_, {});
   Nanos longest{0};
   for (const std::filesystem::path& thread : threads_of(kProcesses / "self")) {

@@ -76,6 +76,7 @@ struct Engine::Parts {
                   .spare_cores = spare_cores(given),
                   .keeps_time = !given.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
+                  .shares_cores = setup.threads.keeps_time && setup.threads.own_cores.empty(),
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .moves = setup.placement.moves,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/courtesy.hh"
 #include "base/errors.hh"
 #include "base/thread_failures.hh"
 #include "model/timeline/timeline_state.hh"
@@ -94,10 +95,10 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
     }
     const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes, 0));
     lock.unlock();
-    if (must_route) {
-      route_next(builder);
-    } else {
-      build_next(builder);
+    {
+      std::optional<Courtesy> courtesy;
+      if (options.shares_cores && is_ready) courtesy.emplace();
+      must_route ? route_next(builder) : build_next(builder);
     }
     lock.lock();
     built.store(built + (must_route ? 0 : 1), std::memory_order_release);

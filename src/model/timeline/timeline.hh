@@ -26,6 +26,7 @@ struct TimelineOptions {
   Nanos ahead = std::chrono::seconds{2};
   // The furthest of those is put off for this long, so that hosts which share cores do not all build at once.
   Nanos stagger{};
+  bool shares_cores = false;  // Threads that keep time may want the builder's core.
   // For each satellite, its host at the start. It may be empty for one host.
   std::vector<HostId> host_of_satellite;
   std::map<uint64_t, std::vector<HostId>> moves;  // By epoch, as from Timeline::place_from().
