@@ -8,9 +8,9 @@
 #include <optional>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/huge_array.hh"
+#include "dataplane/packet/free_stack.hh"
 #include "dataplane/packet/handle_audit.hh"
 #include "record/records.hh"
 
@@ -51,7 +51,7 @@ struct alignas(64) RealPacket {
   // If its payload is not here: the host that sent that to its destination's.
   std::optional<HostId> detached_by;
 
-  uint32_t next_in_queue = 0;  // For RealQueue.
+  uint32_t next_in_queue = 0, further_in_queue = 0;  // For RealQueue.
 
   std::array<char, kMtu> payload;  // From the IP header on.
 
@@ -82,7 +82,7 @@ class RealPool {
   explicit RealPool(uint32_t capacity);
 
   // Faults in the buffers that the first `count` packets in flight will use. Call before any is taken.
-  void prepare_for(uint32_t count) { packets_.touch(std::min<size_t>(count, packets_.size())); }
+  void prepare_for(uint32_t count);
 
   // Null when all are in use. All fields but the payload are reset.
   Handle take() noexcept;
@@ -103,18 +103,8 @@ class RealPool {
   [[no_unique_address]] PoolAudit audit;  // Of those that are held as a Packet. A Handle frees itself.
 
  private:
-  struct alignas(8) Top {
-    uint32_t number = 0;
-    uint32_t takes = 0;  // Tells a buffer that has been taken and returned from one that has stayed.
-  };
-
-  // Of a chain through `below_`.
-  void push(uint32_t first, uint32_t last, uint32_t count) noexcept;
-
   HugeArray<RealPacket> packets_;
-  // The free ones are a stack, so that only as many are touched as are ever in use at once.
-  std::vector<std::atomic<uint32_t>> below_;
-  alignas(64) std::atomic<Top> top_;
+  FreeStack free_;
   std::atomic<uint32_t> in_use_{0};
 };
 
