@@ -29,6 +29,11 @@ void Admission::Batch::add(const Entry& entry, std::string_view bytes, size_t mo
   bytes.copy(packet.payload.data(), packet.payload.size());
 }
 
+void Admission::Batch::turn_away(const Entry& entry) {
+  flush();
+  admission_.accounts_.turn_away(entry);
+}
+
 void Admission::Batch::flush() {
   if (taken_ == 0) return;
   const std::span taken = std::span{packets_}.first(std::exchange(taken_, 0));

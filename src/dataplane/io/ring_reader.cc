@@ -19,8 +19,8 @@ std::optional<RingReader::TimedFrame> RingReader::next(RunTime since) {
     seen_ = ring_.count_waiting(kFramesPerReading);
     compared_ = compare_clocks();
   }
-  const std::optional<PacketRing::Frame> frame = seen_ > 0 ? ring_.peek() : std::nullopt;
-  if (!frame) {
+  const PacketRing::Frame* const frame = seen_ > 0 ? &ring_.peek().value() : nullptr;
+  if (frame == nullptr) {
     stamps_.start_afresh();
     watermark_ = std::max(watermark_, since);
     return std::nullopt;

@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/knob.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -41,6 +42,7 @@ SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
 void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
+  seen_since_.resize(tasks.size());
   is_anothers_task_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
@@ -109,7 +111,11 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
-    if (is_anothers_task_[task] != 0) since += kLeftToIdle;
+    if (is_anothers_task_[task] != 0 && KNOB(SEEN, 1)) {
+      if (seen_since_[task].first != since) seen_since_[task] = {since, now};
+      since = seen_since_[task].second;
+    }
+    if (is_anothers_task_[task] != 0) since += tasks_[task]->left_to_owner();
     if (own_due_ <= low_watermark_) since += tasks_[task]->patience();
     if (stands_by_) since += kLeftToOwner + nap_;
   }
