@@ -131,6 +131,7 @@ void Transmitter::keep(RealHandle packet) {
   // If this clock is the one that is behind, the packet was sent that much earlier than it seems.
   packet->entry.lag += setup_.clock.lag_behind(entered_on);
   const size_t place = share_.place_of(setup_.stations.station_of(packet->entry.to));
+  if (KNOB(TRACE, 0)) packet->joins_cell = last_turn();  // TRACE
   destinations_[place].queue.push(std::move(packet), hold);
   refresh(place);
 }
@@ -310,6 +311,12 @@ void Transmitter::record_releases(Destination& destination, size_t sends, Accoun
         const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
         setup_.pcap->capture(endpoint, released, packet.bytes());
       }
+      if (KNOB(TRACE, 0) && released - packet.time + packet.entry.lag > kLateAfter) {  // TRACE
+        static FILE* const file = fopen(getenv("TRACE_FILE"), "w");  // TRACE
+        static std::atomic<long> lines;  // TRACE
+        if (++lines < 1000000) fprintf(file, "%ld %u %ld %ld %ld %ld %u\n", to_ns(packet.time) / 1000, share_.remainder, (send.written - packet.time).count() / 1000, (released - send.written).count() / 1000, packet.entry.lag.count() / 1000, (packet.joins_cell - packet.time).count() / 1000, packet.entry.bytes);  // TRACE
+        if (lines % 16 == 0) fflush(file);  // TRACE
+      }  // TRACE
       setup_.accounts.note_why_late(packet, stalled_until_, send.written, released);
       send.search ? send.search->add(packet, released, joined)
                   : deliveries.add(std::move(destination.unrecorded.front()), released, joined);
