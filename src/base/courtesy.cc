@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <unistd.h>
 
-#include "base/knob.hh"
 #include "base/system_clocks.hh"
 
 namespace skein {
@@ -53,7 +52,7 @@ Courtesy::Courtesy() {
   const sigset_t signal = only(offering_signal());
   ::pthread_sigmask(SIG_UNBLOCK, &signal, &blocked_before_);
   if (::timer_create(CLOCK_MONOTONIC, &event, &*timer_) != 0) timer_.reset();
-  if (timer_ && KNOB(COURTESY, 1)) ring_after(*timer_);
+  if (timer_) ring_after(*timer_);
 }
 
 // A signal that is on its way is handled as the first call returns.

@@ -1,6 +1,5 @@
 #include "dataplane/edge/admission.hh"
 
-#include "base/knob.hh"
 #include "base/prefetch.hh"
 #include "dataplane/access/packet_entry.hh"
 #include "model/topology/fleets.hh"
@@ -21,10 +20,8 @@ void Admission::Batch::add(const Entry& entry, std::string_view bytes, size_t mo
   }
   RealPacket& packet = *packets_[filled_++];
   // The next is probably as large.
-  if (filled_ < taken_ && KNOB(PREFW, 1)) {
-    for (size_t at = kCacheLine; at < bytes.size(); at += kCacheLine)
-      __builtin_prefetch(&packets_[filled_]->payload[at], 1);
-  }
+  for (size_t at = kCacheLine; filled_ < taken_ && at < bytes.size(); at += kCacheLine)
+    __builtin_prefetch(&packets_[filled_]->payload[at], 1);
   packet.entry = entry;
   bytes.copy(packet.payload.data(), packet.payload.size());
 }

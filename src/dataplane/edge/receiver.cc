@@ -47,7 +47,7 @@ bool Receiver::is_listening(RunTime now) const noexcept {
 }
 
 bool Receiver::is_called(RunTime now) const noexcept {
-  return is_behind_.load(std::memory_order_relaxed) || last_turn() <= now - std::max(kTurnEvery, KNOB(TURN, 1) * tick_.length() / 4);
+  return is_behind_.load(std::memory_order_relaxed) || last_turn() <= now - kTurnEvery;
 }
 
 RunTime Receiver::turn(RunTime now) {

@@ -4,7 +4,6 @@
 #include <deque>
 #include <vector>
 
-#include "base/knob.hh"
 #include "base/prefetch.hh"
 #include "dataplane/packet/real_packet.hh"
 
@@ -31,7 +30,7 @@ class ReleaseQueue {
     while (ready_.size() < most && !line_.empty() && next_held() <= now) {
       Held held = pop_held();
       held.packet->prefetch_fields();
-      if (KNOB(PREF, 1)) prefetch_all(std::span{held.packet->payload.data(), held.bytes});
+      prefetch_all(std::span{held.packet->payload.data(), held.bytes});
       ready_.push_back(std::move(held.packet));
     }
     return ready_;

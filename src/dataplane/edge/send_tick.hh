@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
 
-#include "base/knob.hh"
 #include "base/time.hh"
 
 namespace skein {
@@ -22,8 +20,8 @@ class SendTick {
   void count(size_t packets, RunTime now) {
     counted_ += packets;
     if (now < count_end_) return;
-    const Nanos length = kStep * static_cast<Nanos::rep>(std::bit_floor(counted_ / kCountForStep));
-    length_.store(std::min(length, kStep * KNOB(TICK, 4)), std::memory_order_relaxed);
+    const Nanos length = kStep * static_cast<Nanos::rep>(counted_ / kCountForStep);
+    length_.store(std::min(length, kLongest), std::memory_order_relaxed);
     counted_ = 0;
     count_end_ = now + kCountFor;
   }

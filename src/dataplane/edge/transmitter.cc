@@ -87,7 +87,7 @@ RunTime Transmitter::turn(RunTime now) {
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
   if (tick_.first_from(timers_.first().time, phase_) <= now)
-    now = tick_.length() > Nanos{0} && KNOB(ROUNDS, 1) ? release_in_rounds(now) : release_in_order(now);
+    now = tick_.length() > Nanos{0} ? release_in_rounds(now) : release_in_order(now);
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
@@ -131,7 +131,6 @@ void Transmitter::keep(RealHandle packet) {
   // If this clock is the one that is behind, the packet was sent that much earlier than it seems.
   packet->entry.lag += setup_.clock.lag_behind(entered_on);
   const size_t place = share_.place_of(setup_.stations.station_of(packet->entry.to));
-  if (KNOB(TRACE, 0)) packet->joins_cell = last_turn();  // TRACE
   destinations_[place].queue.push(std::move(packet), hold);
   refresh(place);
 }
@@ -311,12 +310,6 @@ void Transmitter::record_releases(Destination& destination, size_t sends, Accoun
         const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
         setup_.pcap->capture(endpoint, released, packet.bytes());
       }
-      if (KNOB(TRACE, 0) && released - packet.time + packet.entry.lag > kLateAfter) {  // TRACE
-        static FILE* const file = fopen(getenv("TRACE_FILE"), "w");  // TRACE
-        static std::atomic<long> lines;  // TRACE
-        if (++lines < 1000000) fprintf(file, "%ld %u %ld %ld %ld %ld %u\n", to_ns(packet.time) / 1000, share_.remainder, (send.written - packet.time).count() / 1000, (released - send.written).count() / 1000, packet.entry.lag.count() / 1000, (packet.joins_cell - packet.time).count() / 1000, packet.entry.bytes);  // TRACE
-        if (lines % 16 == 0) fflush(file);  // TRACE
-      }  // TRACE
       setup_.accounts.note_why_late(packet, stalled_until_, send.written, released);
       send.search ? send.search->add(packet, released, joined)
                   : deliveries.add(std::move(destination.unrecorded.front()), released, joined);

@@ -19,7 +19,10 @@ size_t FreeStack::take(std::span<uint32_t> numbers) noexcept {
     Link rest = top.link;
     size_t count = 0;
     while (count < numbers.size() && pop(rest, numbers[count])) ++count;
-    if (count == 0 || top_.compare_exchange_weak(top, {rest, top.takes + 1})) return count;
+    if (count == 0) return 0;
+    if (!top_.compare_exchange_weak(top, {rest, top.takes + 1})) continue;
+    taken_ += static_cast<uint32_t>(count);
+    return count;
   }
 }
 
@@ -45,6 +48,7 @@ void FreeStack::give(std::span<const uint32_t> numbers) noexcept {
   do {
     bundle.below.store(top.link, std::memory_order_relaxed);
   } while (!top_.compare_exchange_weak(top, {link, top.takes}));
+  taken_ -= static_cast<uint32_t>(numbers.size());
 }
 
 }  // namespace skein

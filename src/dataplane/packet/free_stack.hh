@@ -27,6 +27,7 @@ class FreeStack {
   size_t take(std::span<uint32_t> numbers) noexcept;
   // From one to kBundle.
   void give(std::span<const uint32_t> numbers) noexcept;
+  uint32_t count_taken() const noexcept { return taken_; }
 
  private:
   // The bundle under `number`, with so many of its others. At the bottom, all the numbers from that one on.
@@ -49,6 +50,7 @@ class FreeStack {
 
   HugeArray<Bundle> bundles_;
   alignas(64) std::atomic<Top> top_{Top{{.is_bottom = 1}}};
+  std::atomic<uint32_t> taken_{0};
 };
 
 }  // namespace skein

@@ -52,7 +52,6 @@ size_t RealPool::take(std::span<Handle> packets) noexcept {
     const std::span numbers{room.data(),
                             free_.take({room.data(), std::min(room.size(), packets.size() - filled)})};
     if (numbers.empty()) break;
-    in_use_ += static_cast<uint32_t>(numbers.size());
     for (const uint32_t number : numbers) packets_[number].prefetch_fields();
     for (const uint32_t number : numbers)
       packets[filled++] = {new (&packets_[number]) RealPacket, Return{this}};
@@ -66,7 +65,6 @@ void RealPool::give_back(std::span<Handle> packets) noexcept {
     for (size_t at = 0; at < numbers.size(); ++at) numbers[at] = to_number(std::move(packets[at]));
     packets = packets.subspan(numbers.size());
     free_.give(numbers);
-    in_use_ -= static_cast<uint32_t>(numbers.size());
   }
 }
 

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <optional>
@@ -90,7 +88,7 @@ class RealPool {
   size_t take(std::span<Handle> packets) noexcept;
   // Leaves them null. None may be so already.
   void give_back(std::span<Handle> packets) noexcept;
-  uint32_t in_use() const noexcept { return in_use_; }
+  uint32_t in_use() const noexcept { return free_.count_taken(); }
   size_t capacity() const noexcept { return packets_.size(); }
 
   // The engine keeps a packet as a number. Each to_number needs one from_number.
@@ -105,7 +103,6 @@ class RealPool {
  private:
   HugeArray<RealPacket> packets_;
   FreeStack free_;
-  std::atomic<uint32_t> in_use_{0};
 };
 
 using RealHandle = RealPool::Handle;

@@ -6,7 +6,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/knob.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
@@ -42,7 +41,7 @@ SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
 void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
-  seen_since_.resize(tasks.size());
+  first_sights_.resize(tasks.size());
   is_anothers_task_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
@@ -99,7 +98,8 @@ bool SchedulerThread::must_look_at_tasks(RunTime now) {
   return tasks_done_at_ < now - kLeftToOwner;
 }
 
-// Within the crew too, a task is left to the thread whose cache holds it, until that falls behind.
+// Within the crew too, a task is left to the thread whose cache holds it, until that falls behind. The wait
+// counts from when it is seen, since work from outside would seem to have waited all through the last turn.
 void SchedulerThread::look_at_tasks(RunTime now) {
   constexpr Nanos kFullLookEvery = 20us;
   const bool looks_at_all = !is_in_crew_ || now >= next_full_look_;
@@ -111,11 +111,10 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
-    if (is_anothers_task_[task] != 0 && KNOB(SEEN, 1)) {
-      if (seen_since_[task].first != since) seen_since_[task] = {since, now};
-      since = seen_since_[task].second;
+    if (is_anothers_task_[task] != 0) {
+      if (first_sights_[task].since != since) first_sights_[task] = {since, now};
+      since = first_sights_[task].at + kLeftToIdle + tasks_[task]->cost_of_moving();
     }
-    if (is_anothers_task_[task] != 0) since += tasks_[task]->left_to_owner();
     if (own_due_ <= low_watermark_) since += tasks_[task]->patience();
     if (stands_by_) since += kLeftToOwner + nap_;
   }

@@ -26,9 +26,9 @@ class OneThread final : RunClock, Groundwork {
   }
   void give_task_no_work() { task_.has_work = false; }
 
-  // As if that thread had given it a turn at time 0.
-  void give_task_to(unsigned thread) {
-    task_.try_turn(RunTime{}, thread);
+  // As if that thread had given it a turn that began then.
+  void give_task_to(unsigned thread, RunTime began = {}) {
+    task_.try_turn(began, thread);
     task_.first_turn = kNever;
   }
   void give_slab_to(unsigned thread) { slab_.give_to(thread); }
@@ -99,6 +99,14 @@ TEST(SchedulerThread, OneOfTheCrewLeavesAnothersTaskToItForAWhile) {
   const RunTime taken = anothers.run(2);
   EXPECT_GE(taken, RunTime{kLeftToIdle});
   EXPECT_LT(taken, RunTime{kLeftToOwner});
+}
+
+// A receiver is called as soon as a long turn has ended, and every idle thread would then take it.
+TEST(SchedulerThread, ALongTurnOfAnothersTaskIsNoWait) {
+  OneThread idle{1, 2};
+  idle.tasks_done.wanted = 2;
+  idle.give_task_to(1, RunTime{-1ms});
+  EXPECT_GE(idle.run(2), RunTime{kLeftToIdle});
 }
 
 TEST(SchedulerThread, OneThatStandsByTakesOnlyATaskThatWasLeftWaiting) {
