@@ -265,7 +265,8 @@ class InterfaceKeeper {
   }
 
   static void keep_packets_single(const Station& station) {
-    if (!station.is_device) mend(station, [&] { turn_off_segmentation_offload(station.interface, station.sends_uncut); });
+    if (!station.is_device)
+      mend(station, [&] { turn_off_segmentation_offload(station.interface, station.sends_uncut); });
   }
 
   static void restore(const Station& station, InterfaceParts parts) {

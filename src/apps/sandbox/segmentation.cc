@@ -28,7 +28,8 @@ struct FeatureChanges {
 
 // Generic segmentation is the kernel's own.
 bool is_unwanted(std::string_view feature, bool but_for_tcp4) {
-  if (feature == "tx-generic-segmentation" || (but_for_tcp4 && feature == "tx-tcp-segmentation")) return false;
+  if (feature == "tx-generic-segmentation" || (but_for_tcp4 && feature == "tx-tcp-segmentation"))
+    return false;
   return feature.ends_with("-segmentation") || feature.starts_with("tx-gso-") ||
          feature == "tx-checksum-sctp";
 }

@@ -29,9 +29,9 @@ Cores receiving_core(const EdgeSetup& setup, size_t transmitter) {
 // That matters only where the core has other endpoints' packets to take.
 PacketRing::Keeping keeping_for(const EdgeSetup& setup, uint32_t shares) {
   constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
-  const auto bytes = static_cast<uint64_t>(std::min(kMostBytes, kShareOfMemory * usable_memory_bytes())) / shares;
-  return {setup.api_cores, bytes,
-          !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
+  const auto bytes =
+      static_cast<uint64_t>(std::min(kMostBytes, kShareOfMemory * usable_memory_bytes())) / shares;
+  return {setup.api_cores, bytes, !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
 }
 
 // An endpoint's later links are next to each other.
@@ -107,7 +107,8 @@ struct Edge::Parts {
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
                       *setup.own_scratch);
-    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, keeping.takes_uncut, scratch));
+    sandbox = std::make_unique<Sandbox>(
+        describe_sandbox(setup, stations, share_count, keeping.takes_uncut, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
                  scratch ? scratch->working_folder() : setup.working_folder, setup.environment,

@@ -119,7 +119,8 @@ void Receiver::enter(const PacketRing::Frame& frame, const RingReader::TimedFram
     entry.lag = timed.lag;
     log_.add(entry, ring_.oldest_number());
     if (frame.lacks_payload) return admitted_.turn_away(entry);
-    admitted_.add(entry, bytes, frame.bytes < timed.frame.bytes ? Admission::Batch::kMost : reader_.count_seen());
+    admitted_.add(entry, bytes,
+                  frame.bytes < timed.frame.bytes ? Admission::Batch::kMost : reader_.count_seen());
   };
   const std::vector<std::string> fragments =
       fragments_for_path(setup_.network, from, frame.packet, frame.bytes);

@@ -40,7 +40,7 @@ class PacketRing {
 
   struct Keeping {
     Cores cores;
-    uint64_t most_bytes = 0;  // Of frames that wait outside the ring.
+    uint64_t most_bytes = 0;   // Of frames that wait outside the ring.
     bool takes_uncut = false;  // Requires can_take_uncut().
   };
 
@@ -82,7 +82,7 @@ class PacketRing {
   SharedRing::Slot oldest_{};
   std::optional<Frame> frame_;  // What that holds, once it has been read.
   std::string whole_;           // If it is larger than a slot.
-  std::string spilled_;  // Read from the file, and used up to `spilled_at_`.
+  std::string spilled_;         // Read from the file, and used up to `spilled_at_`.
   size_t spilled_at_ = 0;
   uint64_t spilled_end_ = SharedRing::kFirstSpilled;  // In the file.
 };

@@ -42,7 +42,8 @@ bool FreeStack::pop(Link& stack, uint32_t& number) const noexcept {
 void FreeStack::give(std::span<const uint32_t> numbers) noexcept {
   Bundle& bundle = bundles_[numbers.front()];
   const std::span others = numbers.subspan(1);
-  for (size_t at = 0; at < others.size(); ++at) bundle.others[at].store(others[at], std::memory_order_relaxed);
+  for (size_t at = 0; at < others.size(); ++at)
+    bundle.others[at].store(others[at], std::memory_order_relaxed);
   const Link link{numbers.front() & kMostNumber, 0, static_cast<uint32_t>(others.size() % kBundle)};
   Top top = top_;
   do {

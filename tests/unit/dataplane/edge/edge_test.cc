@@ -68,7 +68,8 @@ std::vector<int> packet_sockets() {
     const int fd = std::stoi(entry.path().filename());
     int domain = 0;
     socklen_t size = sizeof domain;
-    if (getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_PACKET) sockets.push_back(fd);
+    if (getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_PACKET)
+      sockets.push_back(fd);
   }
   return sockets;
 }
@@ -175,7 +176,9 @@ class EdgeTest : public testing::Test, public EnginePort {
     return edge_->exec(endpoint, {"bash", "-c", script}, {"PATH=/usr/sbin:/usr/bin:/bin"}, file(), file(),
                        file(), false);
   }
-  std::unique_ptr<GuestProcess> start_on_b(const std::string& script) { return start_on(EndpointId{1}, script); }
+  std::unique_ptr<GuestProcess> start_on_b(const std::string& script) {
+    return start_on(EndpointId{1}, script);
+  }
   // Before start(). False if this machine cannot.
   bool steer() {
     edge_cores_ = {allowed_cores().front()};
@@ -526,7 +529,8 @@ for number in range({}):
 
 TEST_F(TickTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
   if (!steer()) GTEST_SKIP() << "packets are not steered";
-  for (const Ending& one : deliver(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1us))
+  for (const Ending& one :
+       deliver(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1us))
     EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
 }
 
