@@ -14,6 +14,7 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -72,22 +73,29 @@ def make_certificate(folder: Path) -> None:
     subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
 
 
-def idle_seconds() -> float:
-    """Of this process's cores."""
-    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in own) / os.sysconf("SC_CLK_TCK")
-
-
-def forwarding_threads(process: int) -> int:
-    """Of that process and all that it has started."""
-    count = 0
+def own_processes(process: int) -> Iterator[int]:
+    """That one, and all of skein's that it has started."""
+    yield process
     for thread in Path(f"/proc/{process}/task").iterdir():
-        count += (thread / "comm").read_text() == "skein-worker\n"
         for child in (thread / "children").read_text().split():
             if Path(f"/proc/{child}/exe").resolve() == Path(f"/proc/{process}/exe").resolve():
-                count += forwarding_threads(int(child))
-    return count
+                yield from own_processes(int(child))
+
+
+def idle_seconds(client: int) -> float:
+    """Of this process's cores. It counts the time for which skein only kept them from halting."""
+    own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in own)
+    for process in own_processes(client):
+        if Path(f"/proc/{process}/comm").read_text() == "skein-idle\n":
+            ticks += sum(map(int, Path(f"/proc/{process}/stat").read_text().split()[13:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def forwarding_threads(client: int) -> int:
+    names = (name for process in own_processes(client) for name in Path(f"/proc/{process}/task").glob("*/comm"))
+    return sum(name.read_text() == "skein-worker\n" for name in names)
 
 
 def read_packets(result: Path) -> tuple[int, float]:
@@ -122,11 +130,11 @@ def run(program: Path, file: Path, given: argparse.Namespace) -> Outcome:
             if not any("has started" in line for line in client.stderr or ()):
                 raise SystemExit(f"{program} did not start {file}")
             time.sleep(START_S)
-            idle_s = idle_seconds()
+            idle_s = idle_seconds(client.pid)
             time.sleep(given.seconds / 2)
             threads = forwarding_threads(client.pid)
             time.sleep(given.seconds / 2)
-            cores_s = len(os.sched_getaffinity(0)) * given.seconds - (idle_seconds() - idle_s)
+            cores_s = len(os.sched_getaffinity(0)) * given.seconds - (idle_seconds(client.pid) - idle_s)
             summary = json.loads(client.communicate()[0])
         return Outcome(summary, threads, cores_s, *(read_packets(result) if given.tables else (0, 0)))
 

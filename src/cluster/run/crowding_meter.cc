@@ -1,5 +1,6 @@
 #include "cluster/run/crowding_meter.hh"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/courtesy.hh"
+#include "base/idle_poller.hh"
 #include "dataplane/scheduler/thread_plan.hh"
 
 // See proc(5). A thread or a process may end at any moment, and its files then read as empty.
@@ -47,6 +49,7 @@ Nanos processor_time_of(const std::filesystem::path& process) {
   constexpr int kFieldsBeforeTimes = 11, kTimes = 4;
   std::string line, skipped;
   std::getline(std::ifstream{process / "stat"}, line, '\0');
+  if (line.find(fmt::format("({})", IdlePoller::kName)) != std::string::npos) return Nanos{0};
   std::istringstream fields{line.substr(line.rfind(')') + 1)};
   for (int field = 0; field < kFieldsBeforeTimes; ++field) fields >> skipped;
   int64_t sum = 0, ticks = 0;
@@ -54,7 +57,7 @@ Nanos processor_time_of(const std::filesystem::path& process) {
   return Nanos{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * sum;
 }
 
-// A host's only descendants are its sandbox and the applications in it.
+// A host's only descendants that work are its sandbox and the applications in it.
 Nanos descendants_ran() {
   Nanos sum{0};
   for (std::vector<std::filesystem::path> parents{kProcesses / "self"}; !parents.empty();) {

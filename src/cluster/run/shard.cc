@@ -83,6 +83,17 @@ bool is_cut_again(const RunPlan& plan, const Network& network) {
   return !plan.replay && !plan.no_moves && (plan.offline || network.scenario().background.has_lead());
 }
 
+// A real packet waits for these to wake. On a larger machine, threads that nap may be on any of many. Between
+// machines a core that polls delays the kernel's own threads, which carry the frames.
+Cores cores_to_keep_awake(const ShardSetup& setup, const Edge& edge) {
+  constexpr size_t kFewCores = 4;
+  const ThreadPlan& threads = setup.layout.threads;
+  if (std::max(setup.plan.hosts_sharing_cores, 1U) < setup.plan.hosts.size()) return {};
+  if (Cores receiving = edge.receiving_cores(); !receiving.empty()) return receiving;
+  const bool naps_on_few = threads.nap > Nanos{0} && threads.own_cores.empty() && allowed_cores().size() <= kFewCores;
+  return naps_on_few && setup.host == HostId{0} ? allowed_cores() : Cores{};
+}
+
 }  // namespace
 
 ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
@@ -150,6 +161,8 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
+  if (const Cores cores = cores_to_keep_awake(setup, *edge_); !cores.empty() && IdlePoller::would_help(cores) && !getenv("NOPOLL"))
+    idle_poller_.emplace(cores);
 }
 
 Shard::~Shard() {
@@ -231,6 +244,7 @@ void Shard::finish() {
   if (std::exchange(finished_, true)) return;
   refuse_guests();
   engine_.finish();
+  idle_poller_.reset();
   if (edge_) edge_->finish();
   if (replay_edge_) replay_edge_->finish();
 }

@@ -5,6 +5,7 @@
 #include "apps/api/endpoint_api.hh"
 #include "apps/launcher/open_files.hh"
 #include "base/cgroup.hh"
+#include "base/idle_poller.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/access/addresses.hh"
 #include "dataplane/edge/admission.hh"
@@ -31,7 +32,7 @@ PacketRing::Keeping keeping_for(const EdgeSetup& setup, uint32_t shares) {
   constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
   const auto bytes =
       static_cast<uint64_t>(std::min(kMostBytes, kShareOfMemory * usable_memory_bytes())) / shares;
-  return {setup.api_cores, bytes, !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
+  return {setup.api_cores, bytes, !getenv("NOUNCUT") && !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
 }
 
 // An endpoint's later links are next to each other.
@@ -163,6 +164,14 @@ std::vector<Task*> Edge::tasks() {
   return tasks;
 }
 
+Cores Edge::receiving_cores() const {
+  if (!parts_->sandbox || !parts_->sandbox->is_steered()) return {};
+  const Cores& theirs = parts_->setup.app_cores;
+  const size_t transmitters =
+      std::min<size_t>(parts_->stations.size(), parts_->shares.size() * Receiver::transmitters(true));
+  return {theirs.begin(), theirs.begin() + static_cast<ptrdiff_t>(std::min(transmitters, theirs.size()))};
+}
+
 void Edge::start(int64_t start_unix_ns) {
   if (parts_->audit) parts_->audit->start(parts_->setup.api_cores);
   if (parts_->api) parts_->api->start(start_unix_ns);
@@ -243,6 +252,7 @@ RealHandle Edge::expire(RealHandle packet, RunTime answered) noexcept {
 
 void run_sandbox_if_asked(int argc, char** argv) {
   become_helper_if_asked(argc, argv);
+  become_idle_poller_if_asked(argc, argv);
   become_ring_keeper_if_asked(argc, argv, &EntryLog::prepare_epilogue);
 }
 
