@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <hwy/cache_control.h>
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -27,7 +28,10 @@ void poll_on(unsigned core) try {
   name_and_pin_thread(IdlePoller::kName.data(), {core});
   const sched_param none{};
   if (::sched_setscheduler(0, SCHED_IDLE, &none) != 0) return;
-  for (;;) ::sched_yield();
+  for (;; ::sched_yield()) {
+    constexpr int kPauses = 20;  // They leave the processor to an SMT sibling.
+    for (int pause = 0; pause < kPauses; ++pause) hwy::Pause();
+  }
 } catch (const std::system_error&) {
   return;  // That core is no longer this user's.
 }
