@@ -15,6 +15,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -76,9 +77,13 @@ def make_certificate(folder: Path) -> None:
 def own_processes(process: int) -> Iterator[int]:
     """That one, and all of skein's that it has started."""
     yield process
+    children = []
     for thread in Path(f"/proc/{process}/task").iterdir():
-        for child in (thread / "children").read_text().split():
-            if Path(f"/proc/{child}/exe").resolve() == Path(f"/proc/{process}/exe").resolve():
+        with suppress(OSError):  # It has just ended.
+            children += (thread / "children").read_text().split()
+    for child in children:
+        with suppress(OSError):
+            if Path(f"/proc/{child}/exe").samefile(f"/proc/{process}/exe"):
                 yield from own_processes(int(child))
 
 
@@ -130,11 +135,11 @@ def run(program: Path, file: Path, given: argparse.Namespace) -> Outcome:
             if not any("has started" in line for line in client.stderr or ()):
                 raise SystemExit(f"{program} did not start {file}")
             time.sleep(START_S)
-            idle_s = idle_seconds(client.pid)
-            time.sleep(given.seconds / 2)
+            began, idle_s = time.monotonic(), idle_seconds(client.pid)
+            time.sleep(max(given.seconds - START_S, 0))  # Until just before the processes end.
+            idle_cores = (idle_seconds(client.pid) - idle_s) / (time.monotonic() - began)
+            cores_s = (len(os.sched_getaffinity(0)) - idle_cores) * given.seconds
             threads = forwarding_threads(client.pid)
-            time.sleep(given.seconds / 2)
-            cores_s = len(os.sched_getaffinity(0)) * given.seconds - (idle_seconds(client.pid) - idle_s)
             summary = json.loads(client.communicate()[0])
         return Outcome(summary, threads, cores_s, *(read_packets(result) if given.tables else (0, 0)))
 
