@@ -236,6 +236,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
 | [Why the demo is often late on two cores](demo-on-two-cores.md) | The demo's verdict on a small machine |
+| [Cores that halt](cores-that-halt.md) | Why a virtual core is slow to wake, and the process that keeps it from halting |
 | [Tests that need no clock](tests-without-a-clock.md) | A table of real packets for an offline run, and the tests that moved to it |
 - [A second look at the fixes of 0.6.0, and at the tests that they changed](second-look-at-0.6.0.md)
 - [What the second look left: marks on a LAN, late copies of routes, and short tables](what-the-second-look-left.md)

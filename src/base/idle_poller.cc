@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <hwy/cache_control.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -39,7 +40,12 @@ void poll_on(unsigned core) try {
 }  // namespace
 
 bool IdlePoller::would_help(const Cores& cores) {
-  return !cgroup_limits().cores && stolen_time(cores) > Nanos{0};
+  constexpr rlim_t kAmpleTasks = 1000;
+  const CgroupLimits limits = cgroup_limits();
+  rlimit tasks{};
+  ::getrlimit(RLIMIT_NPROC, &tasks);
+  const bool has_tasks = tasks.rlim_cur >= kAmpleTasks && limits.free_tasks.value_or(kAmpleTasks) >= kAmpleTasks;
+  return has_tasks && !limits.cores && stolen_time(cores) > Nanos{0};
 }
 
 IdlePoller::IdlePoller(const Cores& cores) {

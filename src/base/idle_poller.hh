@@ -17,7 +17,7 @@ class IdlePoller {
  public:
   static constexpr std::string_view kName = "skein-idle";
 
-  // Only where a hypervisor has taken time from them, and no quota would be spent on polling.
+  // Only where a hypervisor has taken time from them, and polling would use up no quota of time or threads.
   static bool would_help(const Cores& cores);
 
   // If it cannot be started, that costs only lateness, which is counted.

@@ -161,7 +161,7 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
-  if (const Cores cores = cores_to_keep_awake(setup, *edge_); !cores.empty() && IdlePoller::would_help(cores) && !getenv("NOPOLL"))
+  if (const Cores cores = cores_to_keep_awake(setup, *edge_); !cores.empty() && IdlePoller::would_help(cores))
     idle_poller_.emplace(cores);
 }
 

@@ -32,7 +32,7 @@ PacketRing::Keeping keeping_for(const EdgeSetup& setup, uint32_t shares) {
   constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
   const auto bytes =
       static_cast<uint64_t>(std::min(kMostBytes, kShareOfMemory * usable_memory_bytes())) / shares;
-  return {setup.api_cores, bytes, !getenv("NOUNCUT") && !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
+  return {setup.api_cores, bytes, !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
 }
 
 // An endpoint's later links are next to each other.
