@@ -99,7 +99,9 @@ def idle_seconds(client: int) -> float:
 
 
 def forwarding_threads(client: int) -> int:
-    names = (name for process in own_processes(client) for name in Path(f"/proc/{process}/task").glob("*/comm"))
+    names = (
+        name for process in own_processes(client) for name in Path(f"/proc/{process}/task").glob("*/comm")
+    )
     return sum(name.read_text() == "skein-worker\n" for name in names)
 
 

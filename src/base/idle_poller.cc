@@ -44,20 +44,21 @@ bool IdlePoller::would_help(const Cores& cores) {
   const CgroupLimits limits = cgroup_limits();
   rlimit tasks{};
   ::getrlimit(RLIMIT_NPROC, &tasks);
-  const bool has_tasks = tasks.rlim_cur >= kAmpleTasks && limits.free_tasks.value_or(kAmpleTasks) >= kAmpleTasks;
+  const bool has_tasks =
+      tasks.rlim_cur >= kAmpleTasks && limits.free_tasks.value_or(kAmpleTasks) >= kAmpleTasks;
   return has_tasks && !limits.cores && stolen_time(cores) > Nanos{0};
 }
 
 IdlePoller::IdlePoller(const Cores& cores) {
   try {
     const FileDescriptor nowhere{::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"};
-    process_ = spawn(
-        {"skein", std::string{kPollerArgument}, fmt::format("{}", fmt::join(cores, ",")), std::to_string(::getpid())},
-        {.in = nowhere.get(),
-         .out = nowhere.get(),
-         .err = nowhere.get(),
-         .own_session = true,
-         .program = "/proc/self/exe"});
+    process_ = spawn({"skein", std::string{kPollerArgument}, fmt::format("{}", fmt::join(cores, ",")),
+                      std::to_string(::getpid())},
+                     {.in = nowhere.get(),
+                      .out = nowhere.get(),
+                      .err = nowhere.get(),
+                      .own_session = true,
+                      .program = "/proc/self/exe"});
   } catch (const std::exception&) {
     process_ = 0;
   }
@@ -82,7 +83,8 @@ void become_idle_poller_if_asked(int argc, char** argv) {
     name_and_pin_thread(IdlePoller::kName.data(), {});
     if (!put_session_last()) ::_exit(0);
     for (const unsigned core : parse_cores(argv[2])) pollers.emplace_back(poll_on, core);
-    while (std::to_string(::getppid()) == argv[3]) std::this_thread::sleep_for(std::chrono::milliseconds{100});
+    while (std::to_string(::getppid()) == argv[3])
+      std::this_thread::sleep_for(std::chrono::milliseconds{100});
   } catch (const std::exception&) {
     ::_exit(1);
   }

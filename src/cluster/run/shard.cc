@@ -90,7 +90,8 @@ Cores cores_to_keep_awake(const ShardSetup& setup, const Edge& edge) {
   const ThreadPlan& threads = setup.layout.threads;
   if (std::max(setup.plan.hosts_sharing_cores, 1U) < setup.plan.hosts.size()) return {};
   if (Cores receiving = edge.receiving_cores(); !receiving.empty()) return receiving;
-  const bool naps_on_few = threads.nap > Nanos{0} && threads.own_cores.empty() && allowed_cores().size() <= kFewCores;
+  const bool naps_on_few =
+      threads.nap > Nanos{0} && threads.own_cores.empty() && allowed_cores().size() <= kFewCores;
   return naps_on_few && setup.host == HostId{0} ? allowed_cores() : Cores{};
 }
 
