@@ -40,9 +40,10 @@ All on a 32-core guest whose load average was near 100, so the processor's time 
 |---|---|---|---|
 | Samples in user code, 3 s on 2 cores, three runs in turns | 14,135; 14,807; 14,921 | 13,706; 14,580; 15,992 | |
 | Processor seconds, 5 s on 16 cores, in turns | 31.0; 27.4; 26.9; 28.2 | 33.5; 31.7; 29.1; 31.2 | |
-| The same, of a later build | | 31.2; 30.8; 31.2; 28.3 | 38.1; 36.5; 40.1 |
+| Seconds for those 5 s, in a calmer minute, in the order ABBA | 1.72; 1.63; 1.70; 1.69 | 1.82; 1.65; 1.62; 1.62 | |
+| Processor seconds, of a later build | | 31.2; 30.8; 31.2; 28.3 | 38.1; 36.5; 40.1 |
 
-The digests are equal. The second row looks like a cost of 10%, but polling threads count there, and the first row's profiles agree to 0.7 points in every function. Unused, the code is one test for each window and one for each drop.
+The digests are equal. The second row looked like a cost of 10%. But the first row's profiles agree to 0.7 points in every function, and the third row's means to 0.4%. Unused, the code is one test for each window and one for each drop.
 Recording costs about a fifth, which is why it is off without a matrix. The first meter took 29% of all samples, since it read each packet's identity and then its flow, one miss after the other. Copying the identities first, and keeping all of a flow's facts in 16 bytes, made that 17%.
 
 Gravity matrices of 10 Gbit/s over 1,584 satellites, for 10 s offline on 2 cores:

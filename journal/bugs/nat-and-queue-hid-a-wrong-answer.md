@@ -11,6 +11,8 @@ Three more cases did the same: a `blackhole` route, a machine with a prefix of i
 
 **Fix.** A NAT hides a packet's receiver, so the gate always asks connection tracking, and judges the answer as it would a packet that named it. A connection's packets share an answer for 1 ms. That replaced the count of cables that had left, and the questions about cables' routes.
 
+**Cost.** With 52,000 datagrams a second for a device behind `nat`, in turns on a busy guest, the summary's `task_load` was 0.060, 0.063 and 0.050 before, and 0.065, 0.067 and 0.053 after. All six runs were `valid`. An endpoint without `nat` pays nothing.
+
 | weighed, and not built | why not |
 |---|---|
 | Ask for the routes to all 253 addresses whenever there is news | It misses another prefix, and an address that was given up |
