@@ -178,30 +178,29 @@ void Dispatcher::route_waiting(const Slot& present, FarPackets<Far>& held) {
 // One that is parked into another slot is routed afresh there, and is not parked again whichever host that
 // gives. It was not in flight as that slot started, so in_flight = drop spares it.
 void Dispatcher::park_leaving(const Slot& present) {
-  size_t kept = 0;
+  uint64_t displaced = 0;
   for (Leaving& one : leaving_) {
-    Identity& identity = buffers_[one.packet.buffer()];
+    // A write to the buffer would have to take its cache line from other cores.
+    Identity identity = buffers_[one.packet.buffer()];
     identity.note_parking();
-    fates_.totals.synthetic_displaced += displacement_.is_displaced(identity, one.time, *one.slot) ? 1 : 0;
+    displaced += displacement_.is_displaced(identity, one.time, *one.slot) ? 1 : 0;
     one.time += slack_;
     if (one.time < present_until_) [[likely]] {
-      if (Leaving& place = leaving_[kept++]; &place != &one) place = std::move(one);
+      hand_over(one, identity);
     } else {
+      buffers_[one.packet.buffer()] = identity;
       add(std::move(one.packet), one.time, nullptr);
     }
   }
-  leaving_.keep_first(kept);
+  fates_.totals.synthetic_displaced += displaced;
+  leaving_.clear();
   route_waiting(present, held_parked_);
 }
 
 void Dispatcher::dispatch(const Slot& present) {
   route_waiting(present, held_);
   if (slack_ > Nanos{0}) park_leaving(present);
-  for (Leaving& one : leaving_) {
-    const uint32_t entry_point =
-        entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
-    fates_.hand_to_host(std::move(one.packet), one.time, entry_point, one.host, post_.to_host(one.host));
-  }
+  for (Leaving& one : leaving_) hand_over(one, buffers_[one.packet.buffer()]);
   leaving_.clear();
 }
 

@@ -126,6 +126,12 @@ class Dispatcher {
   void route_waiting(const Slot& present, FarPackets<Far>& held);
   void park_leaving(const Slot& present);
 
+  [[gnu::always_inline]] void hand_over(Leaving& one, const Identity& identity) {
+    const uint32_t entry_point =
+        entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
+    fates_.hand_to_host(std::move(one.packet), identity, one.time, entry_point, one.host, post_.to_host(one.host));
+  }
+
   // For a synthetic packet.
   [[gnu::always_inline]] void send_to_host(Packet packet, RunTime time, const Slot& slot, HostId host) {
     __builtin_prefetch(&buffers_[packet.buffer()]);

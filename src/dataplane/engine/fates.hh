@@ -105,11 +105,15 @@ class Fates {
       count_in_demand(identity, fate);
   }
 
-  [[gnu::always_inline]] void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host,
+  void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host, HostOutbox& outbox) {
+    const Identity& identity = pool_[packet.buffer()];
+    hand_to_host(std::move(packet), identity, time, entry_point, host, outbox);
+  }
+  // With an identity that is newer than its buffer's.
+  [[gnu::always_inline]] void hand_to_host(Packet&& packet, const Identity& identity, RunTime time, uint32_t entry_point, HostId host,
                                            HostOutbox& outbox) {
     if (exchange_.is_lost(host)) [[unlikely]]
       return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
-    const Identity& identity = pool_[packet.buffer()];
     outbox.add(time, identity.born, identity.flow, entry_point, static_cast<uint8_t>(packet.course.hops()),
                identity.word);
     ++totals.synthetic_sent[index_of(host)];

@@ -212,7 +212,9 @@ void SchedulerThread::rest(const Sight& sight) {
   constexpr Nanos kWakeAhead = 20us, kBeforeTheStart = 10ms;
   const RunTime now = sight.now;
   if (setup_.clock == nullptr) {
-    for (Task* const task : tasks_) task->try_turn(now, setup_.number);
+    for (Task* const task : tasks_) {
+      if (is_in_lull_ || task->patience() == 0ns || task->waiting_since(now) != kNever) task->try_turn(now, setup_.number);
+    }
     rested_at_ = now;
     return setup_.plan.dozes ? sleep_for(kLateAfter / 2) : wait_for_others();
   }
