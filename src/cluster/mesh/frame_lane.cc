@@ -15,7 +15,8 @@ bool FrameLane::is_called(RunTime /*now*/) const noexcept {
   if (port != nullptr && !port->may_need(peers_)) return rested >= kLongestRest;
   // A turn that finds nothing would count as work, and make a host that waits seem slow.
   const bool is_patient = patience() > Nanos{0};
-  if (rested >= (is_patient ? kLongestRest : kLookEvery) || has_input_.load(std::memory_order_relaxed)) return true;
+  if (rested >= (is_patient ? kLongestRest : kLookEvery) || has_input_.load(std::memory_order_relaxed))
+    return true;
   if (port == nullptr) return false;
   if (port->progress() > progress_.load(std::memory_order_relaxed)) return true;
   if (!is_patient && !port->is_held_up()) return false;

@@ -88,7 +88,8 @@ void BalanceWatch::survey_for_next_cut(RunTime soonest) {
   searched_for_ = placed_at_;
   from_ = from;
   until_ = next_cut_time(network, from, from, advice_.rate);
-  survey_ = std::async(std::launch::async, [this, from, until = until_] { recutter_.cutter_for(from, until); });
+  survey_ =
+      std::async(std::launch::async, [this, from, until = until_] { recutter_.cutter_for(from, until); });
 }
 
 // The load is surveyed early and cut late, so that the hosts' speeds are fresh. A move takes about as long as

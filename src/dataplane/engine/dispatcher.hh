@@ -129,7 +129,8 @@ class Dispatcher {
   [[gnu::always_inline]] void hand_over(Leaving& one, const Identity& identity) {
     const uint32_t entry_point =
         entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
-    fates_.hand_to_host(std::move(one.packet), identity, one.time, entry_point, one.host, post_.to_host(one.host));
+    fates_.hand_to_host(std::move(one.packet), identity, one.time, entry_point, one.host,
+                        post_.to_host(one.host));
   }
 
   // For a synthetic packet.

@@ -110,8 +110,8 @@ class Fates {
     hand_to_host(std::move(packet), identity, time, entry_point, host, outbox);
   }
   // With an identity that is newer than its buffer's.
-  [[gnu::always_inline]] void hand_to_host(Packet&& packet, const Identity& identity, RunTime time, uint32_t entry_point, HostId host,
-                                           HostOutbox& outbox) {
+  [[gnu::always_inline]] void hand_to_host(Packet&& packet, const Identity& identity, RunTime time,
+                                           uint32_t entry_point, HostId host, HostOutbox& outbox) {
     if (exchange_.is_lost(host)) [[unlikely]]
       return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
     outbox.add(time, identity.born, identity.flow, entry_point, static_cast<uint8_t>(packet.course.hops()),

@@ -213,7 +213,8 @@ void SchedulerThread::rest(const Sight& sight) {
   const RunTime now = sight.now;
   if (setup_.clock == nullptr) {
     for (Task* const task : tasks_) {
-      if (is_in_lull_ || task->patience() == 0ns || task->waiting_since(now) != kNever) task->try_turn(now, setup_.number);
+      if (is_in_lull_ || task->patience() == 0ns || task->waiting_since(now) != kNever)
+        task->try_turn(now, setup_.number);
     }
     rested_at_ = now;
     return setup_.plan.dozes ? sleep_for(kLateAfter / 2) : wait_for_others();

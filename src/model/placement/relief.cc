@@ -68,7 +68,9 @@ class Relief {
   double stalled(HostId host) const { return pace_.hosts[index_of(host)].stalled; }
   // Slack hides a hypervisor's short spells, and a cut by speed allows for their sum.
   double stolen(HostId host) const {
-    return circumstances_.has_slack && circumstances_.moves_freely() ? 0 : pace_.hosts[index_of(host)].stolen_cores;
+    return circumstances_.has_slack && circumstances_.moves_freely()
+               ? 0
+               : pace_.hosts[index_of(host)].stolen_cores;
   }
   double speed(HostId host) const { return speeds_[index_of(host)]; }
 

@@ -161,7 +161,8 @@ TEST_F(Balancing, TakesAllOfflineFromAHostThatLosesCoresWhileTheOthersWait) {
 TEST_F(Balancing, GoesBySpeedAloneWithSlackWhenAHostLosesCores) {
   go_offline();
   balancer = Balancer{{1, 1, 1}, {.offline = true, .has_slack = true}};
-  EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.4}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}), speeds({1, 1, 0.75}));
+  EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.4}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}),
+              speeds({1, 1, 0.75}));
 }
 
 TEST_F(Balancing, KeepsAHostThatLosesLittleThoughAnotherMustGo) {
