@@ -41,4 +41,16 @@ These are not mended. Judging an outage by true time means forwarding by two slo
 So the run counts its exposure. A shift changes nothing while traffic and routes are steady. At a change, the sky holds more packets than the true one by exactly those that are parked, and each can be lost in error, or cost or spare one other its place. Traffic that stops is shifted against every event by the packets that parking carries past its end. Those two kinds are `displaced`, and over 2% of them make a run `late`.
 
 The bound is tight on an outage: 610 packets were off, for 563 displaced. It is loose on Halyard, where 0.64% are displaced and slack changes the loss by 0.004 points. A limit of 1%, as for a sample, would therefore fail Halyard on sixteen hosts for nothing.
-Nothing measures the error in the mean synthetic delay, which the manual bounds only by the time parked.
+
+**Wrong guess:** that this also covered the mean delay. In 100 random worlds with random cuts and moves, no real pair of a `valid` run was off, but one had a mean synthetic delay of 62.8 ms for 51.1. An overloaded queue remembers a gap or a burst for seconds, and no count bounds that. So a run with any displaced packet gives that figure under another name.
+
+## More slack
+
+Halyard as above, with a lead of 3 s.
+
+| slack | displaced | loss, points | mean synthetic delay, ms | worst real pair: ms; points | verdict |
+|---|---|---|---|---|---|
+| 50 ms | 1.6% | -0.013 | 0.10 | 0.11; 0.67 | `late`: three pairs are up to 6% rough |
+| 100 ms | 3.2% | -0.004 | 0.20 | 0.15; 0.91 | `late` for both |
+
+The figures stay near the exact model's, so both verdicts are too strict here. The loss includes the 0.024 points that a lead spares.

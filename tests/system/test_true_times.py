@@ -38,6 +38,18 @@ def test_real_packets_meet_nothing_of_a_move(skein, cuts, slots):
     assert_probes_fare_as_in_the_exact_model(skein, nearly_full(**slots), *cuts)
 
 
+@pytest.mark.parametrize("cuts", [(PARKED_TWICE,), (PARKED_TWICE, NOT_PARKED)], ids=["steady", "move"])
+def test_the_mean_synthetic_delay_is_given_only_if_it_is_right(skein, cuts):
+    settings = {**ring_settings(Ring([4], [(0, 6, 1)], []), 98), "duration": "6 s"}
+    exact = skein.run(settings, "--offline").summary["synthetic"]["mean_delay_ns"]
+    result = skein.run(parked(settings, *cuts, lead="0 s"), "--offline", "--hosts", 2, expect=VALID)
+    ours = result.summary["synthetic"]
+    if len(cuts) == 1:
+        assert ours["mean_delay_ns"] == pytest.approx(exact, abs=MS // 100)
+    else:
+        assert ours["mean_delay_ns"] is None and ours["rough_delay_ns"] > exact + MS // 2
+
+
 def test_real_packets_meet_new_routes_when_the_exact_model_does(skein):
     """Meanwhile the background goes the other way round the ring."""
     settings = nearly_full(duration="8 s")

@@ -156,7 +156,13 @@ void add_counts(Json& json, const Summary& summary) {
   if (summary.part_format > 8 && summary.hosts.size() > 1)
     json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
-  if (totals.synthetic_displaced > 0) json["synthetic"]["displaced"] = totals.synthetic_displaced;
+  // A few displaced packets can change a nearly full queue's wait for as long as it stays so.
+  if (totals.synthetic_displaced > 0) {
+    Json& synthetic = json["synthetic"];
+    synthetic["displaced"] = totals.synthetic_displaced;
+    synthetic["rough_delay_ns"] = Json(synthetic["mean_delay_ns"]);
+    synthetic["mean_delay_ns"] = nullptr;
+  }
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},

@@ -225,7 +225,7 @@ class Judge {
     if (displaced > kMostDisplaced) {
       const double enough_ms = 1e3 * to_seconds(header_.background.slack) * kMostDisplaced / displaced / 2;
       fail(fmt::format("slack displaced {:.3g}% of the synthetic packets, so their loss may be that far off",
-                       100 * displaced),
+                       100 * std::min(displaced, 1.0)),
            fmt::format("Too many packets were parked as routes changed or traffic stopped. {}",
                        enough_ms < 1 ? "Run with no slack."
                                      : fmt::format("Try a slack of {:.0f} ms, or none.", enough_ms)));

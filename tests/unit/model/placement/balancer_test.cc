@@ -165,6 +165,13 @@ TEST_F(Balancing, GoesBySpeedAloneWithSlackWhenAHostLosesCores) {
               speeds({1, 1, 0.75}));
 }
 
+TEST_F(Balancing, TakesAllWithSlackFromAHostThatIsFarSlowerForLosingCores) {
+  go_offline();
+  balancer = Balancer{{1, 1, 1}, {.offline = true, .has_slack = true}};
+  EXPECT_THAT(pass(7, {.busy = {0.15, 0.15, 0.6}, .stolen = {0.02, 0.05, 4}, .pace = 0.2}),
+              speeds({1, 1, 0}));
+}
+
 TEST_F(Balancing, KeepsAHostThatLosesLittleThoughAnotherMustGo) {
   go_offline();
   EXPECT_THAT(
