@@ -199,6 +199,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Resuming a sweep](resuming-a-sweep.md) | Which of a sweep's earlier rows still count |
 | [A sweep on a cluster](a-sweep-on-a-cluster.md) | One run on each host, and resuming after an upgrade |
 | [What a failure costs a sweep](sweep-retries.md) | Retries, hosts that come back, and runs that were cut short |
+| [What repair costs, and a sweep that outlasts its hosts](overnight-sweeps.md) | Slow checks, copies that are sent once, hosts that join, and a client that waits |
 | [A sweep is told, and does not guess](a-sweep-is-told.md) | Which files it watches, and which numbers get a mean |
 | [Studies that finish](studies-that-finish.md) | A tolerance that changes no verdict, and a record of every attempt |
 | [Arms, checks and a run's end](arms-and-checks.md) | Studies that are no grid, and scenarios as tests |

@@ -61,7 +61,7 @@ class SweepCommand final : public Command {
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
-    const std::vector<Job> jobs = make_jobs(plan, request_);
+    const Jobs jobs = make_jobs(plan, request_);
     const SweepFolder folder(out_);
     Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));

@@ -89,6 +89,7 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
 struct Followed {
   std::vector<std::string> trouble;
   bool is_handed_over = false;
+  std::vector<std::unique_ptr<HostHold>> holds;  // So that no host restarts while it is being asked.
 };
 
 // No host is stopped for a restart while one that has left the file still has something to hand over.
@@ -112,11 +113,13 @@ Followed follow_the_file(const HostDirectory& directory, const HostCensus& censu
       return {trouble};
     }
   }
+  std::vector<std::unique_ptr<HostHold>> holds(directory.size());
   const auto restart = [&](size_t host) {
-    if (census.setup(host) || trouble.empty()) restart_host_if_outdated(directory, host, census, shell);
+    if (census.setup(host) || trouble.empty())
+      holds[host] = restart_host_if_outdated(directory, host, census, shell);
   };
   std::ranges::move(step_each_host(directory.size(), restart), std::back_inserter(trouble));
-  return {trouble, true};
+  return {trouble, true, std::move(holds)};
 }
 
 }  // namespace
