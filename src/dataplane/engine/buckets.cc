@@ -116,7 +116,7 @@ bool Buckets::runs(const Slot& slot, NodeId satellite) const {
 // queues is set up beforehand. Other workers may still be reading those, from the slot before the present
 // one. The front has more links, and they never change hands, so it goes faster and copies the queues too.
 bool Buckets::prepare(const Epoch& first) {
-  constexpr size_t kMostLinks = 32, kFrontsSteps = 150;
+  constexpr size_t kMostLinks = 32, kFrontsSteps = 380;
   constexpr uint32_t kMostSatellites = 1024, kMostGateways = 16;
   const Slot& slot = *first.slot;
   ensure(slot.links.size() <= store_.most_links, "a slot has no more links than the scenario allows");

@@ -31,7 +31,7 @@ class Dispatcher {
     if (now + kSettleAhead + slack_ >= in_sight_until_) [[unlikely]]
       extend_sight(now);
     present_until_ = std::min(in_sight_until_, present.actual_end());
-    const bool is_near = now + kPrepareAhead >= present_until_ && present_until_ < in_sight_until_;
+    const bool is_near = now + prepare_ahead_ >= present_until_ && present_until_ < in_sight_until_;
     coming_ = is_near ? &cursor_.at(present_until_) : nullptr;
   }
   // The next slot's first epoch, once that is near.
@@ -89,8 +89,6 @@ class Dispatcher {
   unsigned worker() const { return worker_; }
 
  private:
-  static constexpr Nanos kPrepareAhead = std::chrono::milliseconds{20};
-
   struct Waiting {
     Packet packet;
     RunTime time{};
@@ -179,6 +177,8 @@ class Dispatcher {
   Fates& fates_;
   Post& post_;
   Nanos slack_;
+  // A slab of the front has many more links to set up, and must keep time meanwhile.
+  const Nanos prepare_ahead_ = setup_.is_front ? kSettleAhead : std::chrono::milliseconds{20};
   Displacement displacement_{setup_.network.scenario(), setup_.demand};
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
