@@ -390,12 +390,14 @@ Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
   const RunTime before = way.queue.last_arrival, arrival = way.queue.book_arrival(leaves + way.delay);
   const bool is_lost =
       way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss);
-  return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss} : Booking{Fate::kDelivered, arrival},
+  return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss}
+                  : Booking{Fate::kDelivered, arrival, Detail::kNone},
           false,
           leaves,
           way.delay,
           way.by_event,
-          before};
+          before,
+          kNever};
 }
 
 void Buckets::count(uint32_t router) {

@@ -15,8 +15,8 @@ DropRule why_refused(TickTime busy_until, TickTime arrival) {
 }
 
 // With what it has `waited` in a managed queue.
-Ticks wait_behind(TickTime busy_until, TickTime arrival, std::optional<Nanos> waited) {
-  return std::max(busy_until - arrival, Ticks{0}) + waited.value_or(Nanos{0});
+Ticks wait_behind(TickTime busy_until, TickTime arrival, Nanos waited) {
+  return std::max(busy_until - arrival, Ticks{0}) + waited;
 }
 
 LumpNoise::Arrival arrival_of(Lump lump, TickTime time, TickTime busy_before, TickTime busy_after,
@@ -232,7 +232,7 @@ RunTime Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Na
                                  my_.buckets.limiter_between(node, node)));
   }
   if (RealPacket* const real = enters ? in_front(packet) : nullptr)
-    my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited));
+    my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited.value_or(Nanos{0})));
   if (!enters) {
     overflow(std::move(packet), reached, node, why_refused(busy_until, reached));
   } else if (const std::optional<RunTime> down = time_of_down(node, reached, from_ticks(*enters))) {
@@ -242,7 +242,7 @@ RunTime Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Na
     if (!packet.is_real()) return from_ticks(*enters);
     land(std::move(packet), reached, from_ticks(*enters));
   } else if (my_.buckets.link(link).lets_pass(*enters)) {
-    take_link(std::move(packet), link, reached, *enters, waited ? std::optional{Nanos{0}} : std::nullopt);
+    take_link(std::move(packet), link, reached, *enters, Nanos{0}, waited.has_value());
   } else {
     queues_.take(std::move(packet), slot_->links[link].to, reached, *enters);
   }
@@ -257,7 +257,7 @@ void Forwarder::into_router(Packet packet, RunTime now, Nanos waited) {
 }
 
 void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) {
-  take_link(std::move(packet), link, reached, now, waited);
+  take_link(std::move(packet), link, reached, now, waited, true);
 }
 
 void Forwarder::into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
@@ -299,8 +299,8 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
   return down ? down : lost;
 }
 
-void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
-                          std::optional<Nanos> waited) {
+void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, Nanos waited,
+                          bool was_queued) {
   const Lump lump = my_.fates.lump_of(packet, reached);
   if (in_front(packet) != nullptr) my_.desk->before_link(link, enters);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
@@ -311,8 +311,11 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
                epoch_->id,
                reached,
                from_ticks(enters),
-               watch_ ? watch_->pass_link(link, reached, enters, lump, entry, waited.value_or(Nanos{0}))
-                      : my_.buckets.pass_link(link, enters, lump)};
+               watch_ ? watch_->pass_link(link, reached, enters, lump, entry, waited)
+                      : my_.buckets.pass_link(link, enters, lump),
+               std::nullopt,
+               false,
+               Detail::kNone};
   const Buckets::Outcome& booking = hop.booking;
   if (lumps_) {
     lumps_->at_link(
@@ -325,7 +328,8 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   if (meter_ && !booking.stays) meter_->links()[link].pass(lump);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // One that stays is released here twice for one hop, or for none if it was born here.
-  if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(hop.packet, reached);
+  if (booking.stays && hop.packet.course.hops() != 0 && !was_queued)
+    my_.lateness.leave_out(hop.packet, reached);
   hold_or_cross(std::move(hop));
 }
 

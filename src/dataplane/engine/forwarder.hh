@@ -92,7 +92,9 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
   void count_return(const Packet& packet, NodeId to, RunTime reached) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
-  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
+  // It `was_queued` if it has been through a managed queue of the link's or its router's.
+  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, Nanos waited,
+                 bool was_queued);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
   void turn_away(TimedHop&& hop, DropRule rule);
   void look_past_link(TimedHop& hop);
