@@ -37,18 +37,11 @@ Front::Front(const EngineSetup& host, const Worker::Shared& background)
       .lull = lull,
       .lead = background.lead,
       .pairs = &pairs,
+      .outlook = &outlook,
       .real_counts = std::span{background.buckets.counts}.last(setup.threads.slabs())};
   for (unsigned number = 0; number < setup.threads.slabs(); ++number)
     slabs.push_back(&workers.emplace_back(shared, number));
   for (unsigned number = 0; number < setup.threads.threads(); ++number) scheduler.emplace_back(*this, number);
-}
-
-RunTime Front::Thread::low_watermark(RunTime now) {
-  const RunTime fed = front.feed.written_until();
-  std::atomic<bool>& is_short = front.tasks_done.is_short_of_lead;
-  if (const bool is = fed - now < front.setup.network.scenario().background.lead * 4 / 5; is != is_short)
-    is_short = is;
-  return std::min(front.watermarks.low_watermark(), fed);
 }
 
 Totals Front::add(Totals background, const Totals& front) {

@@ -16,7 +16,9 @@ struct Front {
         : front(all),
           scheduler({all.setup.threads, all.setup.clock, all.slabs, all.tasks_done, number}, *this) {}
 
-    RunTime low_watermark(RunTime now) override;
+    RunTime low_watermark(RunTime /*now*/) override {
+      return std::min(front.watermarks.low_watermark(), front.feed.written_until());
+    }
     bool work_ahead() override { return false; }
     void keep_up(RunTime /*time*/) override {}
     bool is_in_lull(RunTime time) override { return front.lull.holds_at(time); }
@@ -36,7 +38,7 @@ struct Front {
   unsigned borrowed_cores() { return TaskCrew{setup.threads, tasks_done}.borrowed_cores(); }
 
   const EngineSetup setup;
-  const Feed& feed;
+  Feed& feed;
   Pools pools{setup};
   BucketStore buckets{setup.network, setup.threads.slabs()};
   RouterQueueStore managed_queues{setup.network.satellites()};
@@ -45,10 +47,11 @@ struct Front {
   Ledger ledger{setup.threads.slabs(), setup.recorder};
   Watermarks watermarks{setup.threads.slabs(), 1};
   Lull lull;
+  TasksDone tasks_done;
+  FeedOutlook outlook{feed, setup.network.scenario().background.lead, tasks_done};
   PairWatch pairs;
   std::deque<Worker> workers;
   std::vector<Task*> slabs;
-  TasksDone tasks_done;
   std::deque<Thread> scheduler;
 };
 

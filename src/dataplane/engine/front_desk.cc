@@ -58,6 +58,7 @@ void FrontDesk::open_window() {
   constexpr size_t kCopiesAhead = 64;
   const RunTime now = window_start_ = my_.arrivals.now();
   if (!Feed::starts_page(now)) return fetch_next_page(now);
+  if (my_.outlook != nullptr) my_.outlook->look(now);
   Feed& feed = my_.lead.feed;
   for (unsigned worker = 0; worker < feed.workers(); ++worker) {
     const Feed::Page& page = feed.page(worker, now);

@@ -9,6 +9,7 @@
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/timing_wheel.hh"
 #include "dataplane/front/cold_bucket.hh"
+#include "dataplane/front/feed_outlook.hh"
 #include "dataplane/front/hop_budget.hh"
 #include "dataplane/front/lead.hh"
 #include "dataplane/front/pair_watch.hh"
@@ -24,6 +25,7 @@ class FrontDesk {
     const Network& network;
     Lead& lead;
     PairWatch& pairs;
+    FeedOutlook* outlook;  // Only the first slab's.
     Buckets& buckets;
     RouterWheels& arrivals;
     Fates& fates;

@@ -61,7 +61,8 @@ std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
 }
 
 std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {
-  return std::make_unique<FrontDesk>(FrontDesk::Parts{setup_.network, *shared.lead, *shared.pairs, buckets_,
+  return std::make_unique<FrontDesk>(FrontDesk::Parts{setup_.network, *shared.lead, *shared.pairs,
+                                                      number_ == 0 ? shared.outlook : nullptr, buckets_,
                                                       arrivals_, fates_, shared.real_counts[number_].data(),
                                                       shared.buckets.most_links, setup_.threads.slabs()});
 }

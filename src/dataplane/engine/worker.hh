@@ -40,6 +40,7 @@ class Worker final : public Task {
     Lead* lead = nullptr;        // Null if the run has none.
     // Only for the front.
     PairWatch* pairs = nullptr;
+    FeedOutlook* outlook = nullptr;
     std::span<HugeArray<RouterCounts>> real_counts{};
   };
 

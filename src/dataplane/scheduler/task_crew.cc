@@ -15,7 +15,6 @@ constexpr double kMostBusy = 0.75;
 // A core that would otherwise be idle is taken sooner.
 constexpr double kMostBusyWithSpares = 0.4;
 constexpr unsigned kWorkersToLendOne = 4;
-constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
 
 // A flood of real packets leaves half of the threads to windows.
 unsigned most_lent(const ThreadPlan& plan) {
@@ -101,8 +100,8 @@ void TaskCrew::review(double in_tasks, double in_others, RunTime now) const noex
   const bool is_short = done_.is_short_of_lead;
   const Nanos kept_for = is_short && borrowed_cores() > 0 ? kKeptFor / 10 : kKeptFor;
   follow(done_.wanted, done_.needed_at, threads_wanted(plan_, polls, in_tasks, in_others), kept_for, now);
-  follow(done_.helpers, done_.helped_at, polls ? helpers_wanted(plan_, for_tasks(), in_others, is_short) : 0,
-         kept_for, now);
+  follow(done_.helpers, done_.helped_at,
+         polls ? helpers_wanted(plan_, for_tasks(), in_others * done_.growth, is_short) : 0, kept_for, now);
 }
 
 }  // namespace skein

@@ -12,10 +12,13 @@ struct TasksDone {
   alignas(64) std::atomic<RunTime> at{RunTime::min()};  // When one of the crew last found no work.
   alignas(64) std::atomic<unsigned> wanted{0};  // Threads for tasks. Past the io_threads, workers are lent.
   std::atomic<unsigned> helpers{0};             // In a front: further threads, after those, that run windows.
-  std::atomic<bool> is_short_of_lead{false};    // In a front: the background has no core to spare.
   std::atomic<bool> is_busy{false};             // They have lately been worth a thread.
   alignas(64) std::atomic<Nanos::rep> task_work{0}, other_work{0};  // Since `reviewed_at`.
   std::atomic<double> in_others{0};  // The threads that other work has kept busy of late.
+  // In a front, from its FeedOutlook: by what factor that work is about to grow, and whether the background
+  // has no core to spare.
+  std::atomic<double> growth{1};
+  std::atomic<bool> is_short_of_lead{false};
   std::atomic<RunTime> reviewed_at{RunTime{}};
   std::atomic<RunTime> busy_at{RunTime{}};
   std::atomic<RunTime> needed_at{RunTime{}};  // When the crew was last not too large.
@@ -28,6 +31,7 @@ struct TasksDone {
 class TaskCrew {
  public:
   static constexpr Nanos kReviewEvery = std::chrono::milliseconds{5};
+  static constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
   // A worker's slabs cost their new threads a cache, so it is not given back for a short pause.
   static constexpr Nanos kKeptFor = std::chrono::milliseconds{500};
 
