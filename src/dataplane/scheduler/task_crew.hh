@@ -15,6 +15,7 @@ struct TasksDone {
   std::atomic<bool> is_busy{false};             // They have lately been worth a thread.
   alignas(64) std::atomic<Nanos::rep> task_work{0}, other_work{0};  // Since `reviewed_at`.
   std::atomic<double> in_others{0};  // The threads that other work has kept busy of late.
+  std::atomic<double> in_tasks{0};   // And the tasks.
   // In a front, from its FeedOutlook: by what factor that work is about to grow, and whether the background
   // has no core to spare.
   std::atomic<double> growth{1};
@@ -66,9 +67,8 @@ class TaskCrew {
  private:
   unsigned wanted() const noexcept { return done_.wanted.load(std::memory_order_relaxed); }
   // The first io_thread always serves them, if it has a core of its own.
-  unsigned for_tasks() const noexcept {
-    return std::max(wanted(), plan_.io_threads > plan_.lent_cores ? 1U : 0U);
-  }
+  unsigned least_for_tasks() const noexcept { return plan_.io_threads > plan_.lent_cores ? 1 : 0; }
+  unsigned for_tasks() const noexcept { return std::max(wanted(), least_for_tasks()); }
   // Of the io_threads.
   unsigned in_use() const noexcept {
     return std::min(for_tasks() + done_.helpers.load(std::memory_order_relaxed), plan_.io_threads);

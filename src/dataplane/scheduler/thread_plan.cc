@@ -167,7 +167,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
   const unsigned most_threads = std::max(cores > reserved ? cores - reserved : 0, at_least);
-  // A front's one worker cannot be helped, so it is spared the edge sooner.
+  // A front starts with one worker, so it is spared the edge sooner.
   const bool keeps_task_core = has_edge && (has_lead || !request.has_network) &&
                                !network.scenario().apps.empty() &&
                                most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
@@ -243,7 +243,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill || plan.is_fed_by_network);
   if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
     plan.lent_cores =
-        std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
+        std::min(std::max(plan.threads() * 3 / 4, plan.io_threads) - plan.io_threads, plan.workers - 1);
   // Without --cores, applications may be on that core too.
   plan.uses_builders_core = has_lead && pinned && plan.nap == Nanos{0} && !plan.shares_cores() &&
                             request.workers == 0 && wanted >= plan.workers + 1;

@@ -177,8 +177,8 @@ class Inquiry {
   static constexpr uint64_t kRealCost = 30;
   bool is_mostly_real() const { return kRealCost * totals_.real.offered > totals_.synthetic.offered; }
 
-  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its one thread for real
-  // hops is full at about 400,000 packets a second: journal/a-light-front.md.
+  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its front takes cores from
+  // them, and the more so with more real packets: journal/a-light-front.md.
   bool lead_would_help(Cause cause, const HostFacts& host) const {
     constexpr double kMostLoad = 0.8, kMostRealPerS = 100e3;
     if (static_cast<double>(totals_.real.offered) > kMostRealPerS * to_seconds(host.waits.span)) return false;
@@ -205,7 +205,8 @@ class Inquiry {
     const double present = header_.background.sample;
     if (header_.background.has_lead())
       return how +
-             " With a lead, one thread forwards the real packets and the background that they meet: raise "
+             " With a lead, the front forwards the real packets and the background that they meet: add "
+             "cores, raise "
              "`background.hot`, or try a sample in place of the lead.";
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",

@@ -225,8 +225,10 @@ TEST(TaskCrew, ABusyFrontBorrowsCoresForItsWindowsAndFewerOnceTheLeadIsShort) {
   EXPECT_EQ(crew->borrowed_cores(), 0);
   crew.after(1s, 0.3, 0.9);
   EXPECT_EQ(crew->borrowed_cores(), 1);
-  // The edge goes first.
-  EXPECT_EQ(crew.after(1s, 9, 9), 4);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 2, 0.9), 1);
+  // However busy the edge is, the windows keep their share.
+  EXPECT_EQ(crew.after(1s, 4, 2), 3);
+  EXPECT_EQ(crew.awake(), 5);
   EXPECT_EQ(crew->borrowed_cores(), 3);
 }
 
