@@ -124,6 +124,8 @@ uint32_t MatrixReader::group_for_city(std::string_view name, LatLon place) {
 }
 
 void MatrixReader::refuse_unknown(std::string_view name) const {
+  if (const std::optional<std::string> problem = name_problem(name, NameUse::kLabel))
+    throw InputError(*problem);
   if (name == "gateway") throw InputError(std::string{kNoGateways});
   if (reading_.endpoints.find(name) || reading_.pops.find(name))
     throw InputError(fmt::format("{} is an endpoint or a PoP; a demand's ends are groups, gateways or cities",

@@ -48,6 +48,7 @@ TEST(Matrix, NamesTheCauseOfARefusal) {
       {",Tokyo,Paris\nTokyo,0,5\nParis,5,0\n", "a square table"},
       {"{\"few_many\": 5}", "is JSON"},
       {head + "few,Tokio,5,,\n", "did you mean \"Tokyo\"?"},
+      {head + "few,S\xe3o Paulo,5,,\n", "save the file as UTF-8"},
       {head + "few,laptop,5,,\n", "is an endpoint"},
       {head + "few,,5,,\n", "nothing under \"to\""},
       {head + "few,many,,,\n", "has no rate"},
