@@ -16,6 +16,7 @@
 #include "dataplane/front/feed_port.hh"
 #include "dataplane/peers/border.hh"
 #include "dataplane/scheduler/scheduler.hh"
+#include "model/placement/whole_flows.hh"
 
 namespace skein {
 
@@ -80,6 +81,7 @@ struct Engine::Parts {
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .moves = setup.placement.moves,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
+                  .choose_whole_flows = chooser_of_whole_flows(setup.network, setup.demand),
                   .route_share = slabs.route_share(),
                   .held_from = setup.held_from}),
         pools(setup),

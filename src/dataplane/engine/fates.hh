@@ -33,7 +33,7 @@ class Fates {
   // Empty if the pool has run out; the packet has then been counted as dropped.
   [[gnu::always_inline]] std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes,
                                                      Course course) {
-    if (demand_.has_whole_beside_sample() && !demand_.is_sampled(identity.flow)) [[unlikely]]
+    if (demand_.has_whole_beside_sample() && !demand_.is_lump(identity)) [[unlikely]]
       course.mark_oversize();
     if (buffers_.make_ready()) [[likely]] {
       BufferCache::Run buffers{buffers_};
@@ -65,7 +65,7 @@ class Fates {
       return weight == 1 || packet.is_real() || packet.course.is_oversize() ? bytes
                                                                             : Lump{bytes, weight, time};
     const Identity& identity = pool_[packet.buffer()];
-    return {demand_.packet_bytes(identity), demand_.is_sampled(identity.flow) ? weight : 1, time};
+    return {demand_.packet_bytes(identity), demand_.is_lump(identity) ? weight : 1, time};
   }
   uint32_t bytes_of(const Packet& packet) const { return lump_of(packet, {}).bytes; }
   uint32_t own_bytes_of(const Packet& packet) const {

@@ -137,6 +137,8 @@ void prepare_sample(Reading& reading) {
     scenario.background.withheld = Background::Withheld::kShares;
     reading.warn(
         "background.sample: the result has no synthetic delay or share lost, because some entries run whole");
+  } else if (chooses_whole_flows(scenario)) {
+    scenario.background.withheld = Background::Withheld::kShares;
   } else if (has_long_lumps) {
     scenario.background.withheld = Background::Withheld::kDelay;
     reading.warn(

@@ -421,7 +421,7 @@ struct TimeSettings {
   }
 };
 
-inline constexpr int kScenarioFormat = 11;  // The latest.
+inline constexpr int kScenarioFormat = 12;  // The latest.
 
 struct Scenario {
   int format = kScenarioFormat;

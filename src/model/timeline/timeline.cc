@@ -49,6 +49,7 @@ void Timeline::State::run(TimelineOptions options) {
                                           .start_threads = start_threads,
                                           .host_of_satellite = std::move(options.host_of_satellite),
                                           .assign_workers = std::move(options.assign_workers),
+                                          .choose_whole_flows = std::move(options.choose_whole_flows),
                                           .route_share = std::move(options.route_share),
                                           .routes_on_request = true});
     builder->resume(first_version, 0, nullptr);

@@ -113,6 +113,8 @@ struct Slot {
   std::vector<HostId> host_of;
   std::vector<uint8_t> worker_of;
   Moves moves;
+  // It comes with the routes. Under a sample, 1 for each flow that runs whole in this slot. Null if none can.
+  std::shared_ptr<const std::vector<uint8_t>> whole_flows;
 
   // Terminals that changed satellite at `start`, and those of them whose satellite is on another host.
   uint64_t handovers = 0, cross_host_handovers = 0;

@@ -19,6 +19,8 @@ namespace skein {
 
 namespace {
 
+enum class Rates : uint8_t { kAsBorn, kWhole };
+
 uint64_t place_in_order(const Network& network, const Flow& flow) {
   const uint64_t terminals = network.terminals();
   if (!network.is_router(flow.from)) return network.terminal_of(flow.from);
@@ -40,14 +42,17 @@ void refuse_too_fast(const Network& network, const Flow& flow) {
 }
 
 // Puts the row of each flow in `rows`.
-std::vector<Flow> flows_of_matrix(const Network& network, uint32_t entry, std::vector<uint32_t>& rows) {
+std::vector<Flow> flows_of_matrix(const Network& network, uint32_t entry, Rates rates, std::vector<uint32_t>& rows) {
   const double packet_bits = 8 * mean_lump_bytes(network.scenario(), network.scenario().traffic[entry]);
+  const double whole_bits = 8 * mean_packet_bytes(network.scenario().traffic[entry]);
   std::vector<std::pair<Flow, uint32_t>> drawn;
   draw_matrix_flows(network, entry, [&](const MatrixFlow& one) {
-    const Flow flow{one.from, one.to,       static_cast<uint16_t>(entry),
+    Flow flow{one.from, one.to,       static_cast<uint16_t>(entry),
                     false,    Flow::kNoPop, static_cast<float>(one.rate_bps / packet_bits)};
     refuse_too_fast(network, flow);
-    if (flow.packets_per_s > 0) drawn.emplace_back(flow, one.row);
+    if (flow.packets_per_s <= 0) return;
+    if (rates == Rates::kWhole) flow.packets_per_s = static_cast<float>(one.rate_bps / whole_bits);
+    drawn.emplace_back(flow, one.row);
   });
   std::ranges::sort(drawn, {}, [&](const std::pair<Flow, uint32_t>& one) {
     return std::tuple{place_in_order(network, one.first), one.first.from, one.first.to, one.second};
@@ -62,13 +67,14 @@ std::vector<Flow> flows_of_matrix(const Network& network, uint32_t entry, std::v
 }
 
 // `room` has a place for each of the entry's terminals or satellites. Returns the part that it has filled.
-std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flow> room) {
+std::span<Flow> draw_flows(const Network& network, uint32_t entry, Rates rates, std::span<Flow> room) {
   const Traffic& traffic = network.scenario().traffic[entry];
   if (traffic.users) return room.first(0);
   TrafficDraws draws{network, entry};
   const std::vector<uint32_t>& owners = draws.owners;
   const double packets_per_share =
       traffic.rate_bps / (8 * mean_lump_bytes(network.scenario(), traffic)) / draws.all_shares;
+  const double whole_per_share = traffic.rate_bps / (8 * mean_packet_bytes(traffic)) / draws.all_shares;
 
   size_t count = 0;
   for (size_t at = 0; at < owners.size(); ++at) {
@@ -85,7 +91,9 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
     }
     refuse_too_fast(network, flow);
     if (draws.from_gateways) std::swap(flow.from, flow.to);
-    if (flow.packets_per_s > 0) room[count++] = flow;
+    if (flow.packets_per_s <= 0) continue;
+    if (rates == Rates::kWhole) flow.packets_per_s = static_cast<float>(draws.shares[at] * whole_per_share);
+    room[count++] = flow;
   }
   return room.first(count);
 }
@@ -103,7 +111,7 @@ using FlowLists = std::vector<std::vector<Flow>>;
 using RowLists = std::vector<std::vector<uint32_t>>;  // Likewise, but only for matrices.
 
 // Returns each entry's flows, in order. Of several errors it throws the first entry's.
-FlowLists draw_entries(const Network& network, ThreadPool& pool, RowLists& rows) {
+FlowLists draw_entries(const Network& network, Rates rates, ThreadPool& pool, RowLists& rows) {
   const Scenario& scenario = network.scenario();
   FlowLists drawn(scenario.traffic.size());
   std::vector<std::exception_ptr> errors(drawn.size());
@@ -111,13 +119,13 @@ FlowLists draw_entries(const Network& network, ThreadPool& pool, RowLists& rows)
     try {
       std::vector<Flow>& flows = drawn[entry];
       if (scenario.traffic[entry].matrix) {
-        flows = flows_of_matrix(network, static_cast<uint32_t>(entry), rows[entry]);
+        flows = flows_of_matrix(network, static_cast<uint32_t>(entry), rates, rows[entry]);
         return;
       }
       const size_t most = most_flows(scenario, scenario.traffic[entry]);
       reserve_huge(flows, most);
       flows.resize(most);
-      flows.resize(draw_flows(network, static_cast<uint32_t>(entry), flows).size());
+      flows.resize(draw_flows(network, static_cast<uint32_t>(entry), rates, flows).size());
     } catch (const InputError&) {
       errors[entry] = std::current_exception();
     }
@@ -149,10 +157,10 @@ void merge_part(const Network& network, const FlowLists& drawn, uint64_t first, 
   }
 }
 
-std::vector<Flow> draw_all_flows(const Network& network, RowLists& rows) {
+std::vector<Flow> draw_all_flows(const Network& network, Rates rates, RowLists& rows) {
   ThreadPool pool{1, setup_threads(network.terminals() / ThreadPool::kRange)};
   std::vector<Flow> flows;
-  const FlowLists drawn = draw_entries(network, pool, rows);
+  const FlowLists drawn = draw_entries(network, rates, pool, rows);
   size_t total = 0;
   for (const std::vector<Flow>& some : drawn) total += some.size();
   reserve_huge(flows, total);
@@ -199,12 +207,15 @@ Demand::Demand(const Network& network)
     has_mixed_sizes_ |= traffic.sizes.size() > 1;
     sample_weight_ = std::max(sample_weight_, weights_.emplace_back(weight_of(network.scenario(), traffic)));
   }
-  has_whole_beside_sample_ = sample_weight_ != 1 && std::ranges::count(weights_, 1.0) > 0;
-  RowLists rows(entries_.size());
-  flows_ = draw_all_flows(network, rows);
+  RowLists rows(entries_.size()), same_rows(entries_.size());
+  flows_ = draw_all_flows(network, Rates::kAsBorn, rows);
   if (std::ranges::any_of(entries_, [](const Traffic& one) { return one.matrix != nullptr; }))
     refuse_crowded_senders(network, flows_);
   if (network.scenario().record_demands) rows_ = rows_in_table(network.scenario(), flows_, rows);
+  if (sample_weight_ != 1 && chooses_whole_flows(network.scenario()))
+    whole_flows_ = draw_all_flows(network, Rates::kWhole, same_rows);
+  has_whole_entries_ = sample_weight_ != 1 && std::ranges::count(weights_, 1.0) > 0;
+  has_whole_beside_sample_ = has_whole_entries_ || !whole_flows_.empty();
   const auto is_from_ground = [&](const Flow& flow) { return !network.is_satellite(flow.from); };
   satellites_flows_ = static_cast<uint32_t>(
       flows_.end() - std::partition_point(flows_.begin(), flows_.end(), is_from_ground));

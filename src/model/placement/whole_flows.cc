@@ -1,0 +1,218 @@
+#include "model/placement/whole_flows.hh"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "model/placement/bucket_forecast.hh"
+#include "model/routing/ground_routes.hh"
+#include "model/routing/route_walk.hh"
+#include "model/topology/link_rates.hh"
+#include "model/traffic/gaps.hh"
+
+namespace skein {
+namespace {
+
+double knob(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
+// A bucket may fill if its load comes within so many standard deviations of its rate.
+const double kSpread = knob("DEV", 3);
+// What lumps may add to the mean wait at all of one pair's other buckets.
+const double kMostAddedWaitS = knob("WAIT", 150e-6);
+const double kReal = knob("REAL", 1);
+// Where routes fork, a pair's way is that of so many flows, and a flow that is split by packet has so many
+// parts.
+constexpr uint32_t kKeys = 32;
+constexpr uint32_t kNotWatched = UINT32_MAX;
+
+// The least that a bucket between routers has in those epochs.
+struct Least {
+  double rate_bps = INFINITY, queue_s = INFINITY;
+};
+
+Least least_of(KnownNetwork known, Link link, uint64_t first, uint64_t end) {
+  const Network& network = known.network;
+  const auto [satellite, other] = std::minmax(link.from, link.to);
+  const bool is_antenna = !network.is_satellite(other);
+  double fraction = 1;
+  if (is_antenna && network.gateway_horizon().rate_varies()) {
+    for (const uint64_t epoch : {first, end - 1}) {
+      const Look look{network.gateway_site(index_of(other) - network.satellites()),
+                      network.position(epoch, satellite)};
+      fraction = std::min(fraction, network.gateway_horizon().rate_fraction(look));
+    }
+  }
+  Least least;
+  for (uint64_t epoch = first; epoch < end;) {
+    const BucketChanges& changes = known.calendar.changes();
+    const BucketChanges::Settings settings =
+        is_antenna ? changes.in(epoch, network.scenario().gateway.bucket, {other, kNoNode}, {satellite, other})
+        : satellite == other ? changes.in(epoch, network.scenario().satellite, {satellite, kNoNode})
+                             : isl_settings(known, epoch, satellite, other);
+    const Limiter limiter = Limiter::of(settings.bucket, fraction);
+    least = {std::min(least.rate_bps, limiter.rate_bps()),
+             std::min(least.queue_s, std::chrono::duration<double>{limiter.queue}.count())};
+    epoch = std::max(epoch + 1, settings.end_epoch);
+  }
+  return least;
+}
+
+}  // namespace
+
+// A bucket on a pair's path.
+struct WholeFlows::Watched {
+  Link ends;  // For a satellite's own, both are that.
+  double real_bps = 0;
+  double bps = 0, bps_variance = 0;  // Of the whole synthetic load.
+  double lumps_squares = 0;          // What lumps add to the sum of the squares of a second's packets' bits.
+  bool is_hot = false;
+};
+
+struct WholeFlows::Survey {
+  RunTime start{}, end{};
+  std::vector<uint32_t> place_of;  // For each bucket of the slot, its position in `watched`.
+  std::vector<Watched> watched;
+  std::vector<std::vector<uint32_t>> paths;               // Of each pair, each way.
+  std::vector<std::pair<uint32_t, uint32_t>> passages;  // A flow that can be sampled, and what it passes.
+};
+
+WholeFlows::WholeFlows(const Network& network, const Demand& demand, TalkingPairs pairs, double sample)
+    : network_(network), demand_(demand), pairs_(std::move(pairs)) {
+  for (const Traffic& traffic : network.scenario().traffic) {
+    Entry& entry = entries_.emplace_back();
+    for (const auto& [bytes, share] : traffic.sizes) {
+      entry.bits += share * 8 * bytes;
+      entry.bits_squared += share * 64 * bytes * bytes;
+    }
+    entry.weight = weight_of(network.scenario(), traffic);
+    entry.lumps_noise = traffic.can_be_sampled ? 1 / sample - 1 : 0;
+    entry.burstiness = OnOff::of(traffic.on, traffic.off).peak_over_mean - 1;
+  }
+}
+
+WholeFlows::Choice WholeFlows::choose(const Slot& slot) const {
+  Survey survey{slot.start_without_moves, std::min(slot.end, RunTime{network_.scenario().duration})};
+  const std::vector<Flow>& flows = demand_.flows();
+  Choice choice{std::vector<uint8_t>(flows.size())};
+  if (survey.end <= survey.start) return choice;
+  find_paths(slot, survey);
+  find_offers(slot, survey);
+  find_hot(slot, survey);
+  const auto add = [&](size_t number) {
+    if (std::exchange(choice.is_whole[number], 1) == 0)
+      choice.packets_per_s += flows[number].packets_per_s * entries_[flows[number].entry].weight;
+  };
+  for (const auto& [number, place] : survey.passages) {
+    if (!survey.watched[place].is_hot || choice.is_whole[number] != 0) continue;
+    add(number);
+    // A lump would hold it up on its terminal's uplink.
+    const NodeId sender = flows[number].from;
+    if (network_.is_router(sender)) continue;
+    for (size_t other = number; other-- > 0 && flows[other].from == sender;) add(other);
+    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;) add(other);
+  }
+  if (getenv("SHOW")) fprintf(stderr, "slot %u: %zu watched, %zu hot, %zu passages, %.3f M/s\n", slot.number, survey.watched.size(), std::ranges::count(survey.watched, true, &Watched::is_hot), survey.passages.size(), choice.packets_per_s / 1e6);
+  return choice;
+}
+
+// A pair may fill its sender's link at any time, or its receiver's if the sender is a server.
+void WholeFlows::find_paths(const Slot& slot, Survey& survey) const {
+  survey.place_of.assign(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())), kNotWatched);
+  std::set<std::pair<NodeId, uint32_t>> counted;
+  const auto add_way = [&](NodeId from, NodeId to) {
+    const NodeId first = network_.meet_on_ground(from, to) ? kNoNode : first_router(network_, slot, from, to);
+    if (first == kNoNode) return;
+    const auto [end, direction] =
+        network_.is_server(from) ? std::pair{to, Direction::kDown} : std::pair{from, Direction::kUp};
+    const double real_bps = network_.is_server(end)
+                                ? INFINITY
+                                : network_.terminal_settings(network_.terminal_of(end)).top_rate_bps(direction) * (direction == Direction::kUp ? kReal : 1);
+    std::vector<uint32_t>& path = survey.paths.emplace_back();
+    const auto watch = [&, limit = end](uint32_t bucket, Link ends) {
+      uint32_t& place = survey.place_of[bucket];
+      if (place == kNotWatched) {
+        place = static_cast<uint32_t>(survey.watched.size());
+        survey.watched.push_back({ends});
+      }
+      if (std::ranges::find(path, place) == path.end()) path.push_back(place);
+      if (counted.insert({limit, place}).second) survey.watched[place].real_bps += real_bps;
+    };
+    for (uint64_t key = 0; key < (slot.routes.forks == nullptr ? 1 : kKeys); ++key) {
+      const RouteWalk walk = walk_route(network_, slot, first, to, SplitKey{key});
+      for (const NodeId router : walk.routers) {
+        if (network_.is_satellite(router)) watch(index_of(router), {router, router});
+      }
+      for (const uint32_t link : walk.links) watch(bucket_of_link(network_, link), slot.links[link]);
+    }
+  };
+  for (const auto& [one, other] : pairs_) {
+    add_way(network_.terminal_node(one), network_.terminal_node(other));
+    add_way(network_.terminal_node(other), network_.terminal_node(one));
+  }
+}
+
+// As if none were dropped on the way.
+void WholeFlows::find_offers(const Slot& slot, Survey& survey) const {
+  constexpr size_t kAtOnce = 2048;
+  const Scenario& scenario = network_.scenario();
+  const uint16_t parts = slot.routes.forks != nullptr && scenario.routing.splits_by_packet ? kKeys : 1;
+  std::vector<SampledFlow> some;
+  const auto pass = [&](const SampledFlow& one, uint32_t bucket) {
+    const uint32_t place = survey.place_of[bucket];
+    if (place == kNotWatched) return;
+    const Entry& entry = entries_[one.flow.entry];
+    const double bps = one.packets_per_s * (one.flow.is_of_acks ? 8 * kAckBytes : entry.bits);
+    Watched& watched = survey.watched[place];
+    watched.bps += bps;
+    watched.bps_variance += entry.burstiness * bps * bps * parts;
+    watched.lumps_squares += one.packets_per_s * entry.bits_squared * entry.lumps_noise;
+    if (entry.lumps_noise > 0) survey.passages.emplace_back(one.number, place);
+  };
+  const auto walk = [&] {
+    walk_flows(network_, slot, some, [&](const FlowStep& step) {
+      if (network_.is_satellite(step.at)) pass(some[step.sample], index_of(step.at));
+      if (step.link != kNoSuchLink) pass(some[step.sample], bucket_of_link(network_, step.link));
+    });
+    some.clear();
+  };
+  for (const std::span<const Flow> flows : demand_.all_flows()) {
+    for (const Flow& flow : flows) {
+      const Traffic& traffic = scenario.traffic[flow.entry];
+      if (traffic.start >= survey.end || traffic.stop <= survey.start) continue;
+      const double packets_per_s = flow.packets_per_s * entries_[flow.entry].weight / parts;
+      for (uint16_t part = 0; part < parts; ++part)
+        some.push_back({flow, packets_per_s, static_cast<uint32_t>(&flow - flows.data()), part});
+      if (some.size() >= kAtOnce) walk();
+    }
+  }
+  walk();
+}
+
+void WholeFlows::find_hot(const Slot& slot, Survey& survey) const {
+  const uint64_t first = network_.epoch_at(survey.start), end = network_.epoch_at(survey.end - Nanos{1}) + 1;
+  std::vector<double> added_wait_s;
+  for (Watched& one : survey.watched) {
+    const auto [rate_bps, queue_s] = least_of({network_, *slot.version.calendar}, one.ends, first, end);
+    const double spare_bps = rate_bps - one.bps - one.real_bps;
+    // By Pollaczek and Khinchine's formula. One backlog in 20,000 is ten times the mean of those that wait.
+    const double wait_s = added_wait_s.emplace_back(one.lumps_squares / (2 * rate_bps * spare_bps));
+    one.is_hot = spare_bps <= (1 - network_.scenario().background.hot) * rate_bps ||
+                 spare_bps <= kSpread * std::sqrt(one.bps_variance) ||
+                 10 * wait_s > queue_s * one.bps / rate_bps;
+  }
+  for (std::vector<uint32_t>& path : survey.paths) {
+    std::erase_if(path, [&](uint32_t place) { return survey.watched[place].is_hot; });
+    std::ranges::stable_sort(path, {}, [&](uint32_t place) { return added_wait_s[place]; });
+    double sum_s = 0;
+    for (const uint32_t place : path) survey.watched[place].is_hot = (sum_s += added_wait_s[place]) > kMostAddedWaitS;
+  }
+}
+
+std::function<std::vector<uint8_t>(const Slot&)> chooser_of_whole_flows(const Network& network,
+                                                                       const Demand& demand) {
+  if (demand.whole_flows().empty()) return {};
+  const Scenario& scenario = network.scenario();
+  return [chooser = WholeFlows{network, demand, scenario.talking_pairs, scenario.background.sample}](
+             const Slot& slot) { return chooser.choose(slot).is_whole; };
+}
+
+}  // namespace skein

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "model/placement/flow_walk.hh"
+#include "model/scenario/talking_pairs.hh"
+
+namespace skein {
+
+// Under a sample, chooses the flows that run whole for a slot: those that pass a hot bucket, which is one
+// where lumps could change a talking pair's wait or loss. It goes by the scenario and the slot's routes
+// alone, so every host and a replay choose the same. journal/whole-flows.md has the reasons.
+class WholeFlows {
+ public:
+  struct Choice {
+    std::vector<uint8_t> is_whole;  // For each of Demand::flows(). 0 for one that is never sampled.
+    double packets_per_s = 0;       // Of those, while their entries send.
+  };
+
+  // The pairs and the sample need not be the scenario's.
+  WholeFlows(const Network& network, const Demand& demand, TalkingPairs pairs, double sample);
+
+  // Requires every row of its routes. A slot that starts only for a move counts from start_without_moves.
+  Choice choose(const Slot& slot) const;
+
+ private:
+  struct Entry {
+    double bits = 0, bits_squared = 0;  // Means over its packets.
+    double weight = 1;                  // What one of Flow::packets_per_s stands for.
+    double lumps_noise = 0;             // By how many times `bits_squared` its lumps would add to that.
+    double burstiness = 0;              // The variance of a flow's rate, over the square of its mean.
+  };
+  struct Watched;
+  struct Survey;
+
+  void find_paths(const Slot& slot, Survey& survey) const;
+  void find_offers(const Slot& slot, Survey& survey) const;
+  void find_hot(const Slot& slot, Survey& survey) const;
+
+  const Network& network_;
+  const Demand& demand_;
+  TalkingPairs pairs_;
+  std::vector<Entry> entries_;
+};
+
+// For TimelineOptions, by the scenario's own pairs and sample. Empty if it needs none.
+std::function<std::vector<uint8_t>(const Slot&)> chooser_of_whole_flows(const Network& network,
+                                                                       const Demand& demand);
+
+}  // namespace skein
