@@ -115,7 +115,7 @@ struct BurstBytes {
 
 BurstBytes burst_bytes(const Network& network, const Demand& demand, unsigned hosts) {
   constexpr double kUsualRoom = 32'000, kScratchBytes = 4 * sizeof(uint64_t);
-  const Sources sources{network.scenario(), demand};
+  const Sources sources = Sources::whole(network.scenario(), demand);
   const Blocks blocks{network.scenario(), demand, sources};
   double all = 0, most = 0;
   for (const BirthChunk& chunk : cut_chunks(network, demand, sources, blocks, hosts)) {
@@ -179,7 +179,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
-         kFlowBytes * static_cast<double>(demand.flows().size()) + user_bytes(network, demand) +
+         kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) + user_bytes(network, demand) +
          demand_bytes(network.scenario(), demand, duration) +
          static_cast<double>(timeline_bytes(network, epochs, slot, RunTime{duration}));
 }

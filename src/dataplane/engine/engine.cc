@@ -16,7 +16,7 @@
 #include "dataplane/front/feed_port.hh"
 #include "dataplane/peers/border.hh"
 #include "dataplane/scheduler/scheduler.hh"
-#include "model/placement/whole_flows.hh"
+#include "model/placement/whole_chooser.hh"
 
 namespace skein {
 

@@ -57,7 +57,7 @@ void Forwarder::adopt(const Epoch& epoch) {
   }
   if (lumps_) {
     lumps_->adopt(epoch);
-    plain_hops_.show_lumps_to(*lumps_);
+    plain_hops_.show_lumps_to(*lumps_, my_.setup.demand.has_whole_entries());
   }
   if (my_.desk == nullptr) downlinks_.adopt(epoch);
   plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
@@ -76,6 +76,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
+  if (slot_->whole_flows) due = thinner_.thin(due, window_start, *slot_->whole_flows, PlainHops::kOverrun);
   if (my_.tap != nullptr) my_.tap->copy(due, window_start);
   if (my_.desk != nullptr && routers != Routers::kSatellites) my_.desk->open_gateways_window(window_start);
   if (my_.desk != nullptr) my_.desk->limit_lifted_copies(due, window_start);

@@ -13,6 +13,7 @@
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
 #include "dataplane/engine/tap.hh"
+#include "dataplane/engine/thinner.hh"
 #include "dataplane/engine/unsure_hops.hh"
 #include "dataplane/packet/fork_chooser.hh"
 
@@ -144,6 +145,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
   std::optional<LoadMeter> meter_;    // Only with record.loads or a controller.
   std::optional<LumpMeter> lumps_;    // Only with a sample.
+  Thinner thinner_{my_.setup.demand, my_.pools, my_.fates};
 };
 
 }  // namespace skein

@@ -77,8 +77,12 @@ class PlainHops {
     uint64_t seed = 0;
   };
   void lose_by(Losses losses) { loop_.losses = losses; }
-  // Under a sample, in each epoch.
-  void show_lumps_to(LumpMeter& meter) { loop_.lumps = &meter, loop_.links = &buckets_.link(0); }
+  // Under a sample, in each epoch. It sees the packets that wait, and with `all_whole` any that run whole.
+  void show_lumps_to(LumpMeter& meter, bool all_whole) {
+    loop_.lumps = &meter;
+    loop_.links = &buckets_.link(0);
+    loop_.shows_whole = all_whole;
+  }
 
   // For the front: see HopBudget.
   void end_spent_copies() { loop_.ends_spent = true; }
@@ -106,7 +110,7 @@ class PlainHops {
     RouterState* routers = nullptr;
     Limiter satellite;
     uint32_t satellites = 0;
-    bool has_bursts = false, ends_spent = false;
+    bool has_bursts = false, ends_spent = false, shows_whole = false;
     double weight = 1;  // Of every plain packet.
     LumpMeter* lumps = nullptr;
     const LinkState* links = nullptr;  // The first, if there is that meter.

@@ -118,6 +118,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           "pops",     "fibre",     "host_timeout", "routing",  "scaled_by", "background"}};
   Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
   reading.variables = std::move(uses);
+  reading.has_real_packets = overrides.has_real_packets;
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   reading.scenario.waivers = waivers_of(reading.scenario.format);

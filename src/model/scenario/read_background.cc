@@ -19,7 +19,11 @@ void read_background(Reading& reading) {
   if ((has_sample || section.has("lead")) && section.has("pairs")) {
     read_talking_pairs(reading, section);
   } else if (background.sample < 1 && reading.scenario.waivers.follows(Rule::kLikelyPairs)) {
-    reading.scenario.talking_pairs = likely_pairs(reading.scenario);
+    if (reading.has_real_packets) {
+      reading.scenario.talking_pairs = likely_pairs(reading.scenario);
+    } else if (!likely_pairs(reading.scenario).empty()) {
+      section.resolve("pairs", "[]");
+    }
   }
   read_slack(reading, section);
 }

@@ -47,6 +47,7 @@ struct Reading {
   double scale = 1;
   std::string congestion_control;  // See Overrides.
   Scenario scenario;
+  bool has_real_packets = true;  // See Overrides.
   // Their times are settled once all events are read.
   Section *time = nullptr, *handover = nullptr, *routing = nullptr;
   std::vector<Section*> events;

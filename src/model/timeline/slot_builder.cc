@@ -185,7 +185,7 @@ void SlotBuilder::route(Slot& slot) {
   if (options_.choose_whole_flows) {
     slot.whole_flows = before != nullptr && before->number_without_moves == slot.number_without_moves
                            ? before->whole_flows
-                           : std::make_shared<const std::vector<uint8_t>>(options_.choose_whole_flows(slot));
+                           : options_.choose_whole_flows(slot);
   }
   if (!options_.assign_workers) return;
   const bool has_same_load = before != nullptr && before->routes.owner == slot.routes.owner &&

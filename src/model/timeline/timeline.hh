@@ -33,7 +33,7 @@ struct TimelineOptions {
   // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
   // Likewise, to give Slot::whole_flows.
-  std::function<std::vector<uint8_t>(const Slot&)> choose_whole_flows;
+  std::function<std::shared_ptr<const WholeFlows>(const Slot&)> choose_whole_flows;
   // For one of several hosts. Large route tables then lack the rows of other hosts' satellites.
   std::optional<RouteShare> route_share;
   // It starts as after Timeline::hold(), before any of the scenario's own changes can have been applied.

@@ -16,7 +16,8 @@ static_assert(BirthChunk::kMostFlows < BirthTag::kMostSenders);
 
 std::vector<BirthChunk> cut_chunks(const Network& network, const Demand& demand, const Sources& sources,
                                    const Blocks& blocks, unsigned hosts) {
-  const std::vector<Flow>& flows = demand.flows();
+  const std::span<const Flow> flows = sources.flows();
+  const double usual_share = demand.whole_flows().empty() ? 1 : Demand::kUsuallyWhole;
   const double block_s = to_seconds(blocks.longest());
   std::vector<BirthChunk> chunks;
   for (uint32_t end = 0; end < flows.size();) {
@@ -41,7 +42,7 @@ std::vector<BirthChunk> cut_chunks(const Network& network, const Demand& demand,
              network.is_router(flows[end].from) == network.is_router(flows[end - 1].from) &&
              ((cost_ns < most_ns && end - chunk.first_flow < BirthChunk::kUsualFlows) || splits_terminal()));
     chunk.end_flow = end;
-    chunk.room = static_cast<size_t>(1.5 * mean.peak() + 1.2 * largest) + 64;
+    chunk.room = static_cast<size_t>(1.5 * usual_share * mean.peak() + 1.2 * largest) + 64;
   }
   return chunks;
 }

@@ -6,9 +6,9 @@ namespace skein {
 
 BirthSupply::BirthSupply(const Network& network, const Demand& demand, const LocalShare& local_share)
     : demand_(demand),
-      sources_(network.scenario(), demand),
+      sources_(Sources::whole(network.scenario(), demand)),
       blocks_(network.scenario(), demand, sources_),
-      generator_(network, demand, sources_, local_share),
+      generator_(network, demand, local_share),
       chunks_(cut_chunks(network, demand, sources_, blocks_, local_share.hosts)),
       readers_(local_share.workers),
       stop_(RunTime{network.scenario().duration}) {

@@ -11,9 +11,9 @@ Blocks::Blocks(const Scenario& scenario, const Demand& demand, const Sources& so
   constexpr double kLongestMs = 50;
   constexpr double kMostPacketsOfAFlow = 16'000;
   double busiest = 1;
-  for (const Flow& flow : demand.flows()) busiest = std::max(busiest, sources.peak_packets_per_s(flow));
+  for (const Flow& flow : sources.flows()) busiest = std::max(busiest, sources.peak_packets_per_s(flow));
   // Nor are a terminal's flows parted, and a matrix can give it thousands.
-  const std::vector<Flow>& flows = demand.flows();
+  const std::span<const Flow> flows = sources.flows();
   for (size_t at = 0; at < flows.size() && demand.is_from_terminal(flows[at]);) {
     PeakLoad load;
     for (const NodeId sender = flows[at].from; at < flows.size() && flows[at].from == sender; ++at)

@@ -233,6 +233,7 @@ Demand::Demand(const Network& network)
   for (const std::span<const Flow> flows : all_flows()) {
     for (const Flow& flow : flows) load.add(entries_[flow.entry], flow.packets_per_s);
   }
+  for (const Flow& flow : whole_flows_) load.add(entries_[flow.entry], kUsuallyWhole * flow.packets_per_s);
   packets_per_s_ = load.peak();
 }
 

@@ -16,6 +16,9 @@ namespace skein {
 // Every flow of a scenario. Immutable, and the same on every host.
 class Demand {
  public:
+  // Plans that are made before there are routes take this share of whole_flows() to run.
+  static constexpr double kUsuallyWhole = 0.2;
+
   // Throws InputError for traffic that has nobody to go to.
   explicit Demand(const Network& network);
 
@@ -55,7 +58,7 @@ class Demand {
     return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
                                        : flow_to_later_gateway(flow).entry;
   }
-  // The sum over all flows: see PeakLoad.
+  // The sum over all flows, with that share: see PeakLoad.
   double packets_per_s() const { return packets_per_s_; }
 
   // The DSCP, above two bits of ECN, with which a flow's packets are sent.

@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.hh"
 #include "model/topology/cells.hh"
+#include "model/traffic/whole_flows.hh"
 
 namespace skein {
 namespace {
@@ -13,7 +14,7 @@ constexpr uint32_t kNotBooked = UINT32_MAX;  // As a tag.
 uint64_t name_of(uint32_t flow, uint32_t tag) { return uint64_t{flow} << 32 | tag; }
 uint32_t flow_of(uint64_t name) { return static_cast<uint32_t>(name >> 32); }
 bool is_booked(uint64_t name) { return Rounds::tag_of(name) != kNotBooked; }
-const uint8_t* whole_flows_in(const Slot& slot) { return slot.whole_flows ? slot.whole_flows->data() : nullptr; }
+const uint8_t* whole_flows_in(const Slot& slot) { return slot.whole_flows ? slot.whole_flows->is_whole.data() : nullptr; }
 
 }  // namespace
 
@@ -33,18 +34,17 @@ Generator::Stream::Stream(Sources given, bool whole)
       });
 }
 
-Generator::Generator(const Network& network, const Demand& demand, const Sources& sources,
-                     const LocalShare& local_share)
+Generator::Generator(const Network& network, const Demand& demand, const LocalShare& local_share)
     : network_(network),
       demand_(demand),
       local_share_(local_share),
       uplinks_(network, Direction::kUp, local_share.hosts),
       stops_ns_(network.scenario().traffic.size()) {
   static_assert(kMaxTrafficEntries <= UINT16_MAX);
-  streams_.emplace_back(sources, false);
+  streams_.emplace_back(Sources{network.scenario(), demand}, false);
   if (!demand.whole_flows().empty()) streams_.emplace_back(Sources::whole(network.scenario(), demand), true);
   for (const Flow& flow : demand.flows()) {
-    stops_ns_[flow.entry] = FlowRecord::ns_of(sources.stop(flow));
+    stops_ns_[flow.entry] = FlowRecord::ns_of(streams_.front().sources.stop(flow));
     if (keeps_its_queue(network, flow.from)) uplinks_.keep_queue(network.terminal_of(flow.from));
     if (!busy_ && local_share.move_uplinks && !network.is_router(flow.from))
       busy_.emplace(network, uplinks_, local_share.host);

@@ -41,8 +41,7 @@ struct GeneratorScratch {
 // slot one of them is drawn. So its whole packets are the very ones that it has with no sample.
 class Generator {
  public:
-  Generator(const Network& network, const Demand& demand, const Sources& sources,
-            const LocalShare& local_share);
+  Generator(const Network& network, const Demand& demand, const LocalShare& local_share);
 
   BirthGaps& gaps() { return gaps_; }
   const BirthGaps& gaps() const { return gaps_; }

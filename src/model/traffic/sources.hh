@@ -27,9 +27,9 @@ struct FlowState {
 class Sources {
  public:
   Sources(const Scenario& scenario, const Demand& demand) : Sources(scenario, demand.flows(), true) {}
-  // Those that the scenario would have with no sample. Requires Demand::whole_flows().
+  // Those of Demand::whole_flows(), if there are any. No flow has more packets than in these.
   static Sources whole(const Scenario& scenario, const Demand& demand) {
-    return {scenario, demand.whole_flows(), false};
+    return demand.whole_flows().empty() ? Sources{scenario, demand} : Sources{scenario, demand.whole_flows(), false};
   }
 
   std::span<const Flow> flows() const { return flows_; }

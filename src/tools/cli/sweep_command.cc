@@ -52,6 +52,7 @@ class SweepCommand final : public Command {
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
     if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
+    scenario_.overrides.has_real_packets = !request_.options.offline;
     std::optional<unsigned> hosts;
     if (request_.hosts > 0 || request_.cluster.empty()) hosts = std::max(request_.hosts, 1U);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),

@@ -1,28 +1,25 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "model/placement/flow_walk.hh"
 #include "model/scenario/talking_pairs.hh"
+#include "model/traffic/whole_flows.hh"
 
 namespace skein {
 
 // Under a sample, chooses the flows that run whole for a slot: those that pass a hot bucket, which is one
 // where lumps could change a talking pair's wait or loss. It goes by the scenario and the slot's routes
 // alone, so every host and a replay choose the same. journal/whole-flows.md has the reasons.
-class WholeFlows {
+class WholeChooser {
  public:
-  struct Choice {
-    std::vector<uint8_t> is_whole;  // For each of Demand::flows(). 0 for one that is never sampled.
-    double packets_per_s = 0;       // Of those, while their entries send.
-  };
-
   // The pairs and the sample need not be the scenario's.
-  WholeFlows(const Network& network, const Demand& demand, TalkingPairs pairs, double sample);
+  WholeChooser(const Network& network, const Demand& demand, TalkingPairs pairs, double sample);
 
   // Requires every row of its routes. A slot that starts only for a move counts from start_without_moves.
-  Choice choose(const Slot& slot) const;
+  WholeFlows choose(const Slot& slot) const;
 
  private:
   struct Entry {
@@ -37,6 +34,8 @@ class WholeFlows {
   void find_paths(const Slot& slot, Survey& survey) const;
   void find_offers(const Slot& slot, Survey& survey) const;
   void find_hot(const Slot& slot, Survey& survey) const;
+  void mark_flows(const Survey& survey, WholeFlows& whole) const;
+  void find_ends(const Slot& slot, const Survey& survey, WholeFlows& whole) const;
 
   const Network& network_;
   const Demand& demand_;
@@ -45,7 +44,7 @@ class WholeFlows {
 };
 
 // For TimelineOptions, by the scenario's own pairs and sample. Empty if it needs none.
-std::function<std::vector<uint8_t>(const Slot&)> chooser_of_whole_flows(const Network& network,
+std::function<std::shared_ptr<const WholeFlows>(const Slot&)> chooser_of_whole_flows(const Network& network,
                                                                        const Demand& demand);
 
 }  // namespace skein

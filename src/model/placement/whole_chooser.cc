@@ -1,8 +1,7 @@
-#include "model/placement/whole_flows.hh"
+#include "model/placement/whole_chooser.hh"
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "model/placement/bucket_forecast.hh"
 #include "model/routing/ground_routes.hh"
@@ -17,8 +16,7 @@ double knob(const char* name, double usual) { return getenv(name) ? atof(getenv(
 // A bucket may fill if its load comes within so many standard deviations of its rate.
 const double kSpread = knob("DEV", 3);
 // What lumps may add to the mean wait at all of one pair's other buckets.
-const double kMostAddedWaitS = knob("WAIT", 150e-6);
-const double kReal = knob("REAL", 1);
+const double kMostAddedWaitS = knob("WAIT", 300e-6);
 // Where routes fork, a pair's way is that of so many flows, and a flow that is split by packet has so many
 // parts.
 constexpr uint32_t kKeys = 32;
@@ -59,23 +57,26 @@ Least least_of(KnownNetwork known, Link link, uint64_t first, uint64_t end) {
 }  // namespace
 
 // A bucket on a pair's path.
-struct WholeFlows::Watched {
+struct WholeChooser::Watched {
   Link ends;  // For a satellite's own, both are that.
-  double real_bps = 0;
+  double real_bps = 0;  // The most that any one pair can send there.
   double bps = 0, bps_variance = 0;  // Of the whole synthetic load.
   double lumps_squares = 0;          // What lumps add to the sum of the squares of a second's packets' bits.
   bool is_hot = false;
 };
 
-struct WholeFlows::Survey {
+struct WholeChooser::Survey {
+  bool has(const Traffic& traffic) const { return traffic.start < end && traffic.stop > start; }
+
   RunTime start{}, end{};
+  double hops_per_s = 0;
   std::vector<uint32_t> place_of;  // For each bucket of the slot, its position in `watched`.
   std::vector<Watched> watched;
   std::vector<std::vector<uint32_t>> paths;               // Of each pair, each way.
   std::vector<std::pair<uint32_t, uint32_t>> passages;  // A flow that can be sampled, and what it passes.
 };
 
-WholeFlows::WholeFlows(const Network& network, const Demand& demand, TalkingPairs pairs, double sample)
+WholeChooser::WholeChooser(const Network& network, const Demand& demand, TalkingPairs pairs, double sample)
     : network_(network), demand_(demand), pairs_(std::move(pairs)) {
   for (const Traffic& traffic : network.scenario().traffic) {
     Entry& entry = entries_.emplace_back();
@@ -89,35 +90,23 @@ WholeFlows::WholeFlows(const Network& network, const Demand& demand, TalkingPair
   }
 }
 
-WholeFlows::Choice WholeFlows::choose(const Slot& slot) const {
+WholeFlows WholeChooser::choose(const Slot& slot) const {
   Survey survey{slot.start_without_moves, std::min(slot.end, RunTime{network_.scenario().duration})};
-  const std::vector<Flow>& flows = demand_.flows();
-  Choice choice{std::vector<uint8_t>(flows.size())};
-  if (survey.end <= survey.start) return choice;
+  WholeFlows whole{demand_.flows().size(), network_.routers(), slot.routes.stride};
+  if (survey.end <= survey.start) return whole;
   find_paths(slot, survey);
   find_offers(slot, survey);
   find_hot(slot, survey);
-  const auto add = [&](size_t number) {
-    if (std::exchange(choice.is_whole[number], 1) == 0)
-      choice.packets_per_s += flows[number].packets_per_s * entries_[flows[number].entry].weight;
-  };
-  for (const auto& [number, place] : survey.passages) {
-    if (!survey.watched[place].is_hot || choice.is_whole[number] != 0) continue;
-    add(number);
-    // A lump would hold it up on its terminal's uplink.
-    const NodeId sender = flows[number].from;
-    if (network_.is_router(sender)) continue;
-    for (size_t other = number; other-- > 0 && flows[other].from == sender;) add(other);
-    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;) add(other);
-  }
-  if (getenv("SHOW")) fprintf(stderr, "slot %u: %zu watched, %zu hot, %zu passages, %.3f M/s\n", slot.number, survey.watched.size(), std::ranges::count(survey.watched, true, &Watched::is_hot), survey.passages.size(), choice.packets_per_s / 1e6);
-  return choice;
+  mark_flows(survey, whole);
+  find_ends(slot, survey, whole);
+  whole.all_hops_per_s = survey.hops_per_s;
+  if (getenv("SHOW")) fprintf(stderr, "slot %u: %zu watched, %zu hot, %.3f M/s, hops %.1f of %.1f\n", slot.number, survey.watched.size(), std::ranges::count(survey.watched, true, &Watched::is_hot), whole.packets_per_s / 1e6, whole.hops_per_s / 1e6, whole.all_hops_per_s / 1e6);
+  return whole;
 }
 
 // A pair may fill its sender's link at any time, or its receiver's if the sender is a server.
-void WholeFlows::find_paths(const Slot& slot, Survey& survey) const {
+void WholeChooser::find_paths(const Slot& slot, Survey& survey) const {
   survey.place_of.assign(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())), kNotWatched);
-  std::set<std::pair<NodeId, uint32_t>> counted;
   const auto add_way = [&](NodeId from, NodeId to) {
     const NodeId first = network_.meet_on_ground(from, to) ? kNoNode : first_router(network_, slot, from, to);
     if (first == kNoNode) return;
@@ -125,16 +114,16 @@ void WholeFlows::find_paths(const Slot& slot, Survey& survey) const {
         network_.is_server(from) ? std::pair{to, Direction::kDown} : std::pair{from, Direction::kUp};
     const double real_bps = network_.is_server(end)
                                 ? INFINITY
-                                : network_.terminal_settings(network_.terminal_of(end)).top_rate_bps(direction) * (direction == Direction::kUp ? kReal : 1);
+                                : network_.terminal_settings(network_.terminal_of(end)).top_rate_bps(direction);
     std::vector<uint32_t>& path = survey.paths.emplace_back();
-    const auto watch = [&, limit = end](uint32_t bucket, Link ends) {
+    const auto watch = [&](uint32_t bucket, Link ends) {
       uint32_t& place = survey.place_of[bucket];
       if (place == kNotWatched) {
         place = static_cast<uint32_t>(survey.watched.size());
         survey.watched.push_back({ends});
       }
       if (std::ranges::find(path, place) == path.end()) path.push_back(place);
-      if (counted.insert({limit, place}).second) survey.watched[place].real_bps += real_bps;
+      survey.watched[place].real_bps = std::max(survey.watched[place].real_bps, real_bps);
     };
     for (uint64_t key = 0; key < (slot.routes.forks == nullptr ? 1 : kKeys); ++key) {
       const RouteWalk walk = walk_route(network_, slot, first, to, SplitKey{key});
@@ -151,7 +140,7 @@ void WholeFlows::find_paths(const Slot& slot, Survey& survey) const {
 }
 
 // As if none were dropped on the way.
-void WholeFlows::find_offers(const Slot& slot, Survey& survey) const {
+void WholeChooser::find_offers(const Slot& slot, Survey& survey) const {
   constexpr size_t kAtOnce = 2048;
   const Scenario& scenario = network_.scenario();
   const uint16_t parts = slot.routes.forks != nullptr && scenario.routing.splits_by_packet ? kKeys : 1;
@@ -169,6 +158,8 @@ void WholeFlows::find_offers(const Slot& slot, Survey& survey) const {
   };
   const auto walk = [&] {
     walk_flows(network_, slot, some, [&](const FlowStep& step) {
+      if (entries_[some[step.sample].flow.entry].lumps_noise > 0)
+        survey.hops_per_s += some[step.sample].packets_per_s;
       if (network_.is_satellite(step.at)) pass(some[step.sample], index_of(step.at));
       if (step.link != kNoSuchLink) pass(some[step.sample], bucket_of_link(network_, step.link));
     });
@@ -176,8 +167,7 @@ void WholeFlows::find_offers(const Slot& slot, Survey& survey) const {
   };
   for (const std::span<const Flow> flows : demand_.all_flows()) {
     for (const Flow& flow : flows) {
-      const Traffic& traffic = scenario.traffic[flow.entry];
-      if (traffic.start >= survey.end || traffic.stop <= survey.start) continue;
+      if (!survey.has(scenario.traffic[flow.entry])) continue;
       const double packets_per_s = flow.packets_per_s * entries_[flow.entry].weight / parts;
       for (uint16_t part = 0; part < parts; ++part)
         some.push_back({flow, packets_per_s, static_cast<uint32_t>(&flow - flows.data()), part});
@@ -187,17 +177,16 @@ void WholeFlows::find_offers(const Slot& slot, Survey& survey) const {
   walk();
 }
 
-void WholeFlows::find_hot(const Slot& slot, Survey& survey) const {
+void WholeChooser::find_hot(const Slot& slot, Survey& survey) const {
   const uint64_t first = network_.epoch_at(survey.start), end = network_.epoch_at(survey.end - Nanos{1}) + 1;
   std::vector<double> added_wait_s;
   for (Watched& one : survey.watched) {
     const auto [rate_bps, queue_s] = least_of({network_, *slot.version.calendar}, one.ends, first, end);
-    const double spare_bps = rate_bps - one.bps - one.real_bps;
+    const double margin_bps = std::max({one.real_bps, (1 - network_.scenario().background.hot) * rate_bps,
+                                        kSpread * std::sqrt(one.bps_variance)});
     // By Pollaczek and Khinchine's formula. One backlog in 20,000 is ten times the mean of those that wait.
-    const double wait_s = added_wait_s.emplace_back(one.lumps_squares / (2 * rate_bps * spare_bps));
-    one.is_hot = spare_bps <= (1 - network_.scenario().background.hot) * rate_bps ||
-                 spare_bps <= kSpread * std::sqrt(one.bps_variance) ||
-                 10 * wait_s > queue_s * one.bps / rate_bps;
+    const double wait_s = added_wait_s.emplace_back(one.lumps_squares / (2 * rate_bps * (rate_bps - one.bps)));
+    one.is_hot = one.bps + margin_bps >= rate_bps || 10 * wait_s > queue_s * one.bps / rate_bps;
   }
   for (std::vector<uint32_t>& path : survey.paths) {
     std::erase_if(path, [&](uint32_t place) { return survey.watched[place].is_hot; });
@@ -207,12 +196,57 @@ void WholeFlows::find_hot(const Slot& slot, Survey& survey) const {
   }
 }
 
-std::function<std::vector<uint8_t>(const Slot&)> chooser_of_whole_flows(const Network& network,
+// A lump would hold a whole packet up on their terminal's uplink, so all of a sender's flows go together.
+void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
+  const std::vector<Flow>& flows = demand_.flows();
+  for (const auto& [number, place] : survey.passages) {
+    if (!survey.watched[place].is_hot || std::exchange(whole.is_whole[number], 1) != 0) continue;
+    const NodeId sender = flows[number].from;
+    if (network_.is_router(sender)) continue;
+    for (size_t other = number; other-- > 0 && flows[other].from == sender;) whole.is_whole[other] = 1;
+    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;) whole.is_whole[other] = 1;
+  }
+}
+
+// Where routes fork, a router and a column do not tell the way on, so packets stay whole to their ends.
+void WholeChooser::find_ends(const Slot& slot, const Survey& survey, WholeFlows& whole) const {
+  std::vector<SampledFlow> flows;
+  for (uint32_t number = 0; number < whole.is_whole.size(); ++number) {
+    const Flow& flow = demand_.flows()[number];
+    if (whole.is_whole[number] == 0 || !survey.has(network_.scenario().traffic[flow.entry])) continue;
+    flows.push_back({flow, flow.packets_per_s * entries_[flow.entry].weight, number});
+    whole.packets_per_s += flows.back().packets_per_s;
+  }
+  struct End {
+    NodeId router = kNoNode;  // The first from which no bucket is hot, so far.
+    uint32_t hops = 0;        // Up to there.
+  };
+  std::vector<End> ends(flows.size());
+  const auto is_hot = [&](uint32_t bucket) {
+    return survey.place_of[bucket] != kNotWatched && survey.watched[survey.place_of[bucket]].is_hot;
+  };
+  walk_flows(network_, slot, flows, [&](const FlowStep& step) {
+    End& end = ends[step.sample];
+    if (slot.routes.forks != nullptr || (network_.is_satellite(step.at) && is_hot(index_of(step.at))) ||
+        (step.link != kNoSuchLink && is_hot(bucket_of_link(network_, step.link)))) {
+      end = {kNoNode, step.hop + 1};
+    } else if (end.router == kNoNode) {
+      end.router = step.at;
+    }
+  });
+  for (size_t at = 0; at < flows.size(); ++at) {
+    whole.hops_per_s += flows[at].packets_per_s * ends[at].hops;
+    if (ends[at].router != kNoNode)
+      whole.note_past(ends[at].router, slot.column_of[index_of(destination_in(network_, slot, flows[at].flow))]);
+  }
+}
+
+std::function<std::shared_ptr<const WholeFlows>(const Slot&)> chooser_of_whole_flows(const Network& network,
                                                                        const Demand& demand) {
   if (demand.whole_flows().empty()) return {};
   const Scenario& scenario = network.scenario();
-  return [chooser = WholeFlows{network, demand, scenario.talking_pairs, scenario.background.sample}](
-             const Slot& slot) { return chooser.choose(slot).is_whole; };
+  return [chooser = WholeChooser{network, demand, scenario.talking_pairs, scenario.background.sample}](
+             const Slot& slot) { return std::make_shared<const WholeFlows>(chooser.choose(slot)); };
 }
 
 }  // namespace skein
