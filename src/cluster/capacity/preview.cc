@@ -1,5 +1,6 @@
 #include "cluster/capacity/preview.hh"
 
+#include <set>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -8,12 +9,12 @@
 
 #include "cluster/capacity/phases.hh"
 #include "cluster/capacity/real_load.hh"
-#include "cluster/capacity/sample_advice.hh"
 #include "model/routing/load_balancer.hh"
 #include "model/scenario/read_lead.hh"
 #include "model/topology/cells.hh"
 #include "model/traffic/least_sample.hh"
 #include "results/merge/describe.hh"
+#include "model/placement/whole_chooser.hh"
 
 namespace skein {
 namespace {
@@ -167,9 +168,13 @@ Json sample_json(const Preview& preview) {
 
 Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double sample) {
   const double packet_bytes = usual_sampled_bytes(network.scenario());
+  std::set<std::pair<NodeId, NodeId>> talking;
+  for (const auto& [one, other] : sample < 1 ? pairs_under_sample(network.scenario()) : TalkingPairs{})
+    talking.insert(std::minmax(network.terminal_node(one), network.terminal_node(other)));
   Json list = Json::array();
   for (const PairLoad& pair : pairs) {
     if (pair.fullest.empty()) continue;
+    const double most_s = talking.contains(std::minmax(pair.from, pair.to)) ? kMostLumpWaitS : INFINITY;
     const auto [least, most] = std::ranges::minmax(pair.fullest, {}, &HotSpot::load);
     const auto loaded =
         std::ranges::count_if(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; });
@@ -181,7 +186,7 @@ Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double 
                     {"most_load", most.load()},
                     {"lump_wait_ns", sample == 1 || packet_bytes == 0
                                          ? Json{}
-                                         : Json(std::llround(1e9 * lump_wait_s(pair, packet_bytes, sample)))},
+                                         : Json(std::llround(1e9 * std::min(lump_wait_s(pair, packet_bytes, sample), most_s)))},
                     {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
   }
   return list;
@@ -311,8 +316,19 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
   judge_again();
 }
 
+const SampleWork& Preview::sample_work() {
+  if (!sample_work_) sample_work_.emplace(network, demand, found.slots);
+  return *sample_work_;
+}
+
 void Preview::judge_again() {
-  needs = estimate_needs(network, demand, placement, found, rooms);
+  // The survey knows only of lumps.
+  std::vector<HostRoom> slowed = rooms;
+  for (HostRoom& room : slowed) {
+    if (!demand.whole_flows().empty())
+      room.hop_ns *= sample_work().over_lumps_alone(network.scenario().background.sample);
+  }
+  needs = estimate_needs(network, demand, placement, found, slowed);
   fit = judge_fit(found, rooms, needs);
   // With more headroom, the benchmarks did better without one: journal/a-light-front.md.
   constexpr double kEasyHeadroom = 1.3;
@@ -321,7 +337,7 @@ void Preview::judge_again() {
                      !scenario.background.has_lead() && !why_no_lead(scenario) &&
                      std::ranges::min(needs, {}, &HostNeeds::work_headroom).work_headroom < kEasyHeadroom;
   if (fit.headroom == 0 || fit.headroom >= 1) return;
-  SampleAdvice advice{network, demand, fit.headroom};
+  SampleAdvice advice{network, demand, sample_work(), fit.headroom};
   fit.sample = advice.sample;
   fit.obstacle = std::move(advice.obstacle);
 }

@@ -9,6 +9,7 @@ namespace {
 
 // A packet is near the top within so many deviations of the backlog.
 constexpr double kNear = 2;
+constexpr double kLumpsRemembered = 25;
 
 double as_double(Ticks span) { return static_cast<double>(span.count()); }
 
@@ -21,7 +22,7 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
   if (packet.time >= busy_until_) {
     *this = {};
     variance_ = lumps_squares_ = all_squares_ = backlog * backlog;  // Only a lump can have left that unseen.
-    all_work_ = backlog;
+    all_work_ = last_lump_ = backlog;
   }
   busy_until_ = packet.busy_after;
 
@@ -33,8 +34,10 @@ LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
     // Noise shortens a full queue and lengthens any other. A lump's other packets go ahead of it in both.
     error.wait_ticks = std::abs((has_been_full_ ? -1 : 1) * std::min(deviation, distance) + others);
     variance_ += work * others;
-    const double kept = queue / (queue + work);
-    lumps_squares_ = kept * lumps_squares_ + work * others;
+    if (others > 0) last_lump_ = work;
+    const double memory = kLumpsRemembered * last_lump_, kept = memory > 0 ? memory / (memory + work) : 0;
+    // What is left of it soon counts for nothing, and would become too small to reckon with quickly.
+    lumps_squares_ = (lumps_squares_ < 1 ? 0 : kept * lumps_squares_) + work * others;
     all_squares_ = kept * all_squares_ + work * work;
     all_work_ = kept * all_work_ + work;
     return error;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "base/prefetch.hh"
 #include "model/placement/bucket_forecast.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/routing/route_walk.hh"
@@ -12,11 +14,8 @@
 namespace skein {
 namespace {
 
-double knob(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
 // A bucket may fill if its load comes within so many standard deviations of its rate.
-const double kSpread = knob("DEV", 3);
-// What lumps may add to the mean wait at all of one pair's other buckets.
-const double kMostAddedWaitS = knob("WAIT", 300e-6);
+constexpr double kSpread = 3;
 // Where routes fork, a pair's way is that of so many flows, and a flow that is split by packet has so many
 // parts.
 constexpr uint32_t kKeys = 32;
@@ -72,6 +71,7 @@ struct WholeChooser::Survey {
   double hops_per_s = 0;
   std::vector<uint32_t> place_of;  // For each bucket of the slot, its position in `watched`.
   std::vector<Watched> watched;
+  std::vector<uint32_t> flows;  // Those of Demand::flows() that send.
   std::vector<std::vector<uint32_t>> paths;               // Of each pair, each way.
   std::vector<std::pair<uint32_t, uint32_t>> passages;  // A flow that can be sampled, and what it passes.
 };
@@ -83,6 +83,7 @@ WholeChooser::WholeChooser(const Network& network, const Demand& demand, Talking
     for (const auto& [bytes, share] : traffic.sizes) {
       entry.bits += share * 8 * bytes;
       entry.bits_squared += share * 64 * bytes * bytes;
+      if (traffic.can_be_sampled) largest_lump_bits_ = std::max(largest_lump_bits_, 8 * bytes / sample);
     }
     entry.weight = weight_of(network.scenario(), traffic);
     entry.lumps_noise = traffic.can_be_sampled ? 1 / sample - 1 : 0;
@@ -95,6 +96,7 @@ WholeFlows WholeChooser::choose(const Slot& slot) const {
   WholeFlows whole{demand_.flows().size(), network_.routers(), slot.routes.stride};
   if (survey.end <= survey.start) return whole;
   find_paths(slot, survey);
+  order_flows(slot, survey);
   find_offers(slot, survey);
   find_hot(slot, survey);
   mark_flows(survey, whole);
@@ -139,6 +141,25 @@ void WholeChooser::find_paths(const Slot& slot, Survey& survey) const {
   }
 }
 
+// Those for neighbouring columns read the same lines of the route table.
+void WholeChooser::order_flows(const Slot& slot, Survey& survey) const {
+  const std::vector<Flow>& flows = demand_.flows();
+  const size_t lines = slot.routes.stride / kCacheLine + 1;
+  std::vector<uint32_t> line_of(flows.size()), starts(lines + 2);
+  for (size_t number = 0; number < flows.size(); ++number) {
+    const Flow& flow = flows[number];
+    line_of[number] = survey.has(network_.scenario().traffic[flow.entry])
+                          ? slot.column_of[index_of(flow.to)] / kCacheLine
+                          : lines;
+    ++starts[line_of[number] + 1];
+  }
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  const uint32_t sending = starts[lines];
+  survey.flows.resize(flows.size());
+  for (uint32_t number = 0; number < flows.size(); ++number) survey.flows[starts[line_of[number]]++] = number;
+  survey.flows.resize(sending);
+}
+
 // As if none were dropped on the way.
 void WholeChooser::find_offers(const Slot& slot, Survey& survey) const {
   constexpr size_t kAtOnce = 2048;
@@ -165,14 +186,15 @@ void WholeChooser::find_offers(const Slot& slot, Survey& survey) const {
     });
     some.clear();
   };
-  for (const std::span<const Flow> flows : demand_.all_flows()) {
-    for (const Flow& flow : flows) {
-      if (!survey.has(scenario.traffic[flow.entry])) continue;
-      const double packets_per_s = flow.packets_per_s * entries_[flow.entry].weight / parts;
-      for (uint16_t part = 0; part < parts; ++part)
-        some.push_back({flow, packets_per_s, static_cast<uint32_t>(&flow - flows.data()), part});
-      if (some.size() >= kAtOnce) walk();
-    }
+  const auto add = [&](const Flow& flow, uint32_t number) {
+    const double packets_per_s = flow.packets_per_s * entries_[flow.entry].weight / parts;
+    for (uint16_t part = 0; part < parts; ++part) some.push_back({flow, packets_per_s, number, part});
+    if (some.size() >= kAtOnce) walk();
+  };
+  for (const uint32_t number : survey.flows) add(demand_.flows()[number], number);
+  for (uint32_t number = 0; const Flow& flow : demand_.all_flows().back()) {
+    if (survey.has(scenario.traffic[flow.entry])) add(flow, number);
+    ++number;
   }
   walk();
 }
@@ -192,17 +214,20 @@ void WholeChooser::find_hot(const Slot& slot, Survey& survey) const {
     std::erase_if(path, [&](uint32_t place) { return survey.watched[place].is_hot; });
     std::ranges::stable_sort(path, {}, [&](uint32_t place) { return added_wait_s[place]; });
     double sum_s = 0;
-    for (const uint32_t place : path) survey.watched[place].is_hot = (sum_s += added_wait_s[place]) > kMostAddedWaitS;
+    for (const uint32_t place : path) survey.watched[place].is_hot = (sum_s += added_wait_s[place]) > kMostLumpWaitS;
   }
 }
 
-// A lump would hold a whole packet up on their terminal's uplink, so all of a sender's flows go together.
+// A long lump would bunch whole packets on their terminal's uplink, so there a sender's flows go together.
 void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
+  constexpr double kShortS = 1e-3;
   const std::vector<Flow>& flows = demand_.flows();
   for (const auto& [number, place] : survey.passages) {
     if (!survey.watched[place].is_hot || std::exchange(whole.is_whole[number], 1) != 0) continue;
     const NodeId sender = flows[number].from;
     if (network_.is_router(sender)) continue;
+    const double uplink_bps = network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps;
+    if (largest_lump_bits_ <= kShortS * uplink_bps) continue;
     for (size_t other = number; other-- > 0 && flows[other].from == sender;) whole.is_whole[other] = 1;
     for (size_t other = number; ++other < flows.size() && flows[other].from == sender;) whole.is_whole[other] = 1;
   }
@@ -211,9 +236,9 @@ void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
 // Where routes fork, a router and a column do not tell the way on, so packets stay whole to their ends.
 void WholeChooser::find_ends(const Slot& slot, const Survey& survey, WholeFlows& whole) const {
   std::vector<SampledFlow> flows;
-  for (uint32_t number = 0; number < whole.is_whole.size(); ++number) {
+  for (const uint32_t number : survey.flows) {
+    if (whole.is_whole[number] == 0) continue;
     const Flow& flow = demand_.flows()[number];
-    if (whole.is_whole[number] == 0 || !survey.has(network_.scenario().traffic[flow.entry])) continue;
     flows.push_back({flow, flow.packets_per_s * entries_[flow.entry].weight, number});
     whole.packets_per_s += flows.back().packets_per_s;
   }

@@ -10,6 +10,9 @@
 
 namespace skein {
 
+// What lumps may add to the mean wait at all of a talking pair's other buckets.
+inline constexpr double kMostLumpWaitS = 300e-6;
+
 // Under a sample, chooses the flows that run whole for a slot: those that pass a hot bucket, which is one
 // where lumps could change a talking pair's wait or loss. It goes by the scenario and the slot's routes
 // alone, so every host and a replay choose the same. journal/whole-flows.md has the reasons.
@@ -32,6 +35,7 @@ class WholeChooser {
   struct Survey;
 
   void find_paths(const Slot& slot, Survey& survey) const;
+  void order_flows(const Slot& slot, Survey& survey) const;
   void find_offers(const Slot& slot, Survey& survey) const;
   void find_hot(const Slot& slot, Survey& survey) const;
   void mark_flows(const Survey& survey, WholeFlows& whole) const;
@@ -41,6 +45,7 @@ class WholeChooser {
   const Demand& demand_;
   TalkingPairs pairs_;
   std::vector<Entry> entries_;
+  double largest_lump_bits_ = 0;
 };
 
 // For TimelineOptions, by the scenario's own pairs and sample. Empty if it needs none.

@@ -2,12 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <cctype>
-#include <map>
-#include <set>
 #include <string>
 
+#include "model/scenario/named_pairs.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -43,29 +40,6 @@ void read_talking_pairs(Reading& reading, Section& section) {
     written.push_back(fmt::format("[{}, {}]", toml_string(one), toml_string(other)));
   }
   section.resolve("pairs", fmt::format("[{}]", fmt::join(written, ", ")));
-}
-
-TalkingPairs pairs_named_by_apps(const Scenario& scenario) {
-  std::map<std::string, std::vector<uint32_t>, std::less<>> links;
-  for (uint32_t number = 0; number < scenario.endpoints.size(); ++number) {
-    const Endpoint& endpoint = scenario.endpoints[number];
-    links[endpoint.own_name()].push_back(number);
-  }
-  const auto is_of_name = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_'; };
-  std::set<std::pair<uint32_t, uint32_t>> pairs;
-  for (const App& app : scenario.apps) {
-    const std::vector<uint32_t>& own = links.at(scenario.endpoints[app.endpoint].own_name());
-    for (auto at = app.command.begin(); at != app.command.end();) {
-      const auto first = std::find_if(at, app.command.end(), is_of_name);
-      at = std::find_if_not(first, app.command.end(), is_of_name);
-      const auto named = links.find(std::string_view{first, at});
-      if (named == links.end() || &named->second == &own) continue;
-      for (const uint32_t one : own) {
-        for (const uint32_t other : named->second) pairs.insert(std::minmax(one, other));
-      }
-    }
-  }
-  return {pairs.begin(), pairs.end()};
 }
 
 TalkingPairs likely_pairs(const Scenario& scenario) {

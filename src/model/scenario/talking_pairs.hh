@@ -15,9 +15,7 @@ using TalkingPairs = std::vector<std::pair<uint32_t, uint32_t>>;
 
 // Reads background.pairs.
 void read_talking_pairs(Reading& reading, Section& section);
-// An application's endpoint, and each other that its command names.
-TalkingPairs pairs_named_by_apps(const Scenario& scenario);
-// For a sample with no list: those, or failing them every pair of a few endpoints.
+// For a sample with no list: those that applications name, or failing them every pair of a few endpoints.
 TalkingPairs likely_pairs(const Scenario& scenario);
 
 }  // namespace skein

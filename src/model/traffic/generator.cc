@@ -60,11 +60,15 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
                                  lost != gaps_.lost_at(block.start - Nanos{1});
   Job job{epoch, block, FlowRecord::ns_of(block.start), FlowRecord::ns_of(block.end), scratch, bins, lost};
   uplinks_.forget_some(slot, local_share_.host, epoch.start);
+  size_t earlier_terminals = 0;
   for (Stream& stream : streams_) {
     job.stream = &stream;
+    earlier_terminals = job.terminals;
     if ((local_share_.hosts > 1 || streams_.size() > 1) && flows_change_host) step_back(job, first, end);
     draw_stream(job, first, end);
   }
+  uint32_t* const noted = scratch.terminals.data();
+  if (earlier_terminals > 0) std::inplace_merge(noted, noted + earlier_terminals, noted + job.terminals);
   if (gaps_.cover(epoch.start)) {
     gaps_.count_skipped(job.births);
     job.births = job.terminals = 0;
@@ -177,6 +181,11 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     if constexpr (!kFromGateways) {
       shares_uplink =
           (std::exchange(sender_before, flow.from) == flow.from) | (all[ahead[1]].from == flow.from);
+      // The other stream may have one of its sender's flows.
+      if (is_whole != nullptr) [[unlikely]] {
+        shares_uplink |= (number > 0 && all[number - 1].from == flow.from) ||
+                         (number + 1 < stream.records.size() && all[number + 1].from == flow.from);
+      }
       if (start.kind == Birth::Kind::kForRouter) [[likely]] {
         *terminals++ = terminal;
         uplinks_.prefetch(terminal);

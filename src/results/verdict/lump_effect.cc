@@ -22,6 +22,15 @@ double LumpEffect::of_limit() const {
   return std::max(to_seconds(wait) / to_seconds(kMostDelayOff), loss / kMostLossOff);
 }
 
+// An error in a wait shrinks at least with the root of a lump's size. One in loss may not shrink at all.
+std::string remedy_for(const LumpEffect& effect, double sample) {
+  if (effect.name.find(" > ") != std::string::npos)
+    return "List each pair that talks in `background.pairs`. If they are listed, lower `background.hot`.";
+  const double enough = 1 / (1 + (1 / sample - 1) / (2 * effect.of_limit() * effect.of_limit()));
+  if (enough > 0.5 || effect.loss > kMostLossOff) return "Run the whole load.";
+  return fmt::format("Try `--sample {:.2g}`, or the whole load.", enough);
+}
+
 std::vector<LumpEffect> lump_effects(const RunHeader& header, const Evidence& evidence,
                                      uint64_t synthetic_packets) {
   const LumpErrors& errors = evidence.lump_errors;

@@ -189,20 +189,16 @@ class Judge {
                                     node_name(header_, ends.second), share.percent(), among_pairs(count)));
   }
 
-  // Likewise. An error in a wait is in proportion to a lump's size, but one in loss is not.
+  // Likewise.
   void check_lumps() {
     const std::vector<LumpEffect>& all = summary_.lump_effects;
     const auto count = std::ranges::count_if(all, [](const LumpEffect& one) { return one.of_limit() > 1; });
     if (count == 0) return;
     const LumpEffect& worst = all.front();
     if (summary_.verdict < Verdict::kLate) {
-      const double enough = 1 / (1 + (1 / header_.background.sample - 1) / (2 * worst.of_limit()));
-      summary_.blame = {
-          Blame::Cause::kLumps, "",
-          fmt::format("Packets met queues that were full, or nearly, where a sample's lumps matter. {}",
-                      enough > 0.5 || std::ranges::max(all, {}, &LumpEffect::loss).loss > kMostLossOff
-                          ? "Run the whole load."
-                          : fmt::format("Try `--sample {:.2g}`, or the whole load.", enough))};
+      summary_.blame = {Blame::Cause::kLumps, "",
+                        "Packets met queues that were full, or nearly, where a sample's lumps matter. " +
+                            remedy_for(worst, header_.background.sample)};
     }
     add(Verdict::kLate,
         fmt::format(
