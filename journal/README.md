@@ -70,6 +70,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [The error of lumps](the-error-of-lumps.md) | Why a sample cannot be right at a full queue, and how a run knows when that matters |
+| [Whole flows under a sample](whole-flows.md) | Why the flows that meet real packets at a busy bucket run whole, how far, and at what cost |
 | [A sample](a-sample.md) | Any load on a small machine at true link rates: lumps, their bursts, and what is refused |
 | [What moves at each hop, and in what order](packet-handles.md) | The 16-byte handle, and the order of packets in a window |
 | [The hop without branches, and what a window waits for](plain-hops.md) | The inner loop, and what a window waits for |

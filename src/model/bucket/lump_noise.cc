@@ -16,6 +16,12 @@ double as_double(Ticks span) { return static_cast<double>(span.count()); }
 }  // namespace
 
 LumpNoise::Error LumpNoise::meet(const Arrival& packet) {
+  // As at a bucket whose flows all run whole.
+  if (packet.others == Ticks{0} && variance_ == 0 && lumps_squares_ == 0 && packet.time < busy_until_) {
+    busy_until_ = packet.busy_after;
+    has_been_full_ |= packet.is_dropped();
+    return {};
+  }
   const double backlog = as_double(std::max(packet.busy_before, packet.time) - packet.time);
   const double work = as_double(packet.work), others = as_double(packet.others);
   const double queue = as_double(packet.queue), room = std::max(queue - backlog, 0.0);

@@ -71,6 +71,7 @@ struct WholeChooser::Survey {
   double hops_per_s = 0;
   std::vector<uint32_t> place_of;  // For each bucket of the slot, its position in `watched`.
   std::vector<Watched> watched;
+  std::vector<uint8_t> is_on_path;  // For each router.
   std::vector<uint32_t> flows;  // Those of Demand::flows() that send.
   std::vector<std::vector<uint32_t>> paths;               // Of each pair, each way.
   std::vector<std::pair<uint32_t, uint32_t>> passages;  // A flow that can be sampled, and what it passes.
@@ -102,13 +103,13 @@ WholeFlows WholeChooser::choose(const Slot& slot) const {
   mark_flows(survey, whole);
   find_ends(slot, survey, whole);
   whole.all_hops_per_s = survey.hops_per_s;
-  if (getenv("SHOW")) fprintf(stderr, "slot %u: %zu watched, %zu hot, %.3f M/s, hops %.1f of %.1f\n", slot.number, survey.watched.size(), std::ranges::count(survey.watched, true, &Watched::is_hot), whole.packets_per_s / 1e6, whole.hops_per_s / 1e6, whole.all_hops_per_s / 1e6);
   return whole;
 }
 
 // A pair may fill its sender's link at any time, or its receiver's if the sender is a server.
 void WholeChooser::find_paths(const Slot& slot, Survey& survey) const {
   survey.place_of.assign(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())), kNotWatched);
+  survey.is_on_path.resize(network_.routers());
   const auto add_way = [&](NodeId from, NodeId to) {
     const NodeId first = network_.meet_on_ground(from, to) ? kNoNode : first_router(network_, slot, from, to);
     if (first == kNoNode) return;
@@ -124,6 +125,7 @@ void WholeChooser::find_paths(const Slot& slot, Survey& survey) const {
         place = static_cast<uint32_t>(survey.watched.size());
         survey.watched.push_back({ends});
       }
+      survey.is_on_path[index_of(ends.from)] = 1;
       if (std::ranges::find(path, place) == path.end()) path.push_back(place);
       survey.watched[place].real_bps = std::max(survey.watched[place].real_bps, real_bps);
     };
@@ -179,8 +181,10 @@ void WholeChooser::find_offers(const Slot& slot, Survey& survey) const {
   };
   const auto walk = [&] {
     walk_flows(network_, slot, some, [&](const FlowStep& step) {
-      if (entries_[some[step.sample].flow.entry].lumps_noise > 0)
-        survey.hops_per_s += some[step.sample].packets_per_s;
+      if (step.link == kNoSuchLink && entries_[some[step.sample].flow.entry].lumps_noise > 0)
+        survey.hops_per_s += some[step.sample].packets_per_s * (step.hop + 1);
+      if (survey.is_on_path[index_of(step.at)] == 0) [[likely]]
+        return;
       if (network_.is_satellite(step.at)) pass(some[step.sample], index_of(step.at));
       if (step.link != kNoSuchLink) pass(some[step.sample], bucket_of_link(network_, step.link));
     });
@@ -261,8 +265,8 @@ void WholeChooser::find_ends(const Slot& slot, const Survey& survey, WholeFlows&
   });
   for (size_t at = 0; at < flows.size(); ++at) {
     whole.hops_per_s += flows[at].packets_per_s * ends[at].hops;
-    if (ends[at].router != kNoNode)
-      whole.note_past(ends[at].router, slot.column_of[index_of(destination_in(network_, slot, flows[at].flow))]);
+    const uint32_t column = slot.column_of[index_of(destination_in(network_, slot, flows[at].flow))];
+    if (ends[at].router != kNoNode && column != RouteTable::kUnreachable) whole.note_past(ends[at].router, column);
   }
 }
 

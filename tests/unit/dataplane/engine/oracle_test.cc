@@ -333,6 +333,7 @@ busy = "20 %"
   Overrides overrides{{pick(random, {"isl.burst=0 B", "isl.burst=3 kB", "satellite.burst=2 kB"})}};
   overrides.background["sample"] = pick(random, {"0.7", "0.3", "0.125", "0.05"});
   const unsigned hosts = 1 + GetParam() % 5, workers = pick(random, {1, 2, 4});
+  overrides.background["pairs"] = GetParam() % 3 == 0 ? "[]" : R"([["e0", "near"], ["e0", "e1"]])";
   SCOPED_TRACE(fmt::format("{} hosts x {} workers, sample {}, {}\n{}", hosts, workers,
                            overrides.background["sample"], overrides.sets[0], toml));
   compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);

@@ -1,0 +1,3 @@
+# Whole flows under a sample
+
+TBD
