@@ -1,4 +1,4 @@
-"""Under a sample, the flows that meet a talking pair at a busy bucket run whole, so the pair fares rightly."""
+"""Under a sample, the flows that meet a talking pair at a busy bucket run whole, so it fares rightly."""
 
 import random
 

@@ -179,7 +179,8 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
-         kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) + user_bytes(network, demand) +
+         kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) +
+         user_bytes(network, demand) +
          demand_bytes(network.scenario(), demand, duration) +
          static_cast<double>(timeline_bytes(network, epochs, slot, RunTime{duration}));
 }

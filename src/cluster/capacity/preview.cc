@@ -1,6 +1,5 @@
 #include "cluster/capacity/preview.hh"
 
-#include <set>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -9,12 +8,12 @@
 
 #include "cluster/capacity/phases.hh"
 #include "cluster/capacity/real_load.hh"
+#include "model/placement/whole_chooser.hh"
 #include "model/routing/load_balancer.hh"
 #include "model/scenario/read_lead.hh"
 #include "model/topology/cells.hh"
 #include "model/traffic/least_sample.hh"
 #include "results/merge/describe.hh"
-#include "model/placement/whole_chooser.hh"
 
 namespace skein {
 namespace {
@@ -178,16 +177,18 @@ Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double 
     const auto [least, most] = std::ranges::minmax(pair.fullest, {}, &HotSpot::load);
     const auto loaded =
         std::ranges::count_if(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; });
-    list.push_back({{"from", network.name(pair.from)},
-                    {"to", network.name(pair.to)},
-                    {"slots", pair.fullest.size()},
-                    {"slots_loaded", loaded},
-                    {"least_load", least.load()},
-                    {"most_load", most.load()},
-                    {"lump_wait_ns", sample == 1 || packet_bytes == 0
-                                         ? Json{}
-                                         : Json(std::llround(1e9 * std::min(lump_wait_s(pair, packet_bytes, sample), most_s)))},
-                    {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
+    list.push_back(
+        {{"from", network.name(pair.from)},
+         {"to", network.name(pair.to)},
+         {"slots", pair.fullest.size()},
+         {"slots_loaded", loaded},
+         {"least_load", least.load()},
+         {"most_load", most.load()},
+         {"lump_wait_ns",
+          sample == 1 || packet_bytes == 0
+              ? Json{}
+              : Json(std::llround(1e9 * std::min(lump_wait_s(pair, packet_bytes, sample), most_s)))},
+         {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
   }
   return list;
 }

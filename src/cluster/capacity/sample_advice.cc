@@ -54,7 +54,8 @@ SampleAdvice::SampleAdvice(const Network& network, const Demand& demand, const S
   } else if (work.sample_for(room) < least.rounded()) {
     obstacle = fmt::format("even the least sample, {:g}, is {:.2g} times too much", least.rounded(),
                            work.at(least.rounded()) / room);
-    if (work.over_lumps_alone(least.rounded()) > 2) obstacle += ", since flows that meet its pairs at busy links run whole";
+    if (work.over_lumps_alone(least.rounded()) > 2)
+      obstacle += ", since flows that meet its pairs at busy links run whole";
   } else {
     // Nothing foresees the work of real packets, or of the applications.
     const double margin = scenario.apps.empty() ? 0.8 : 0.4;

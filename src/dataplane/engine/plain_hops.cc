@@ -116,7 +116,8 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
     const V own = bytes;
     const auto is_whole = hn::TestBit(course, hn::Set(d, Course::kOversize));
     if (!loop.shows_whole)
-      not_plain = hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
+      not_plain =
+          hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
     const V fractions =
         hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached));
     bytes = hn::IfThenElse(

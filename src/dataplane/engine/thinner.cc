@@ -17,11 +17,13 @@ std::span<Packet> Thinner::thin(std::span<Packet> due, RunTime window_start, con
   uint64_t hops = 0;
   for (Packet& packet : due) {
     const Course course = packet.course;
-    bool is_past = course.is_oversize() & !course.is_real() & (packet.plain_bytes() != 0) & whole.is_past(course);
+    const bool is_whole = course.is_oversize(), is_real = course.is_real(), is_noted = whole.is_past(course);
+    bool is_past = is_whole & is_noted & !is_real & (packet.plain_bytes() != 0);
     if (has_whole_entries && is_past) [[unlikely]]
       is_past = demand_.is_sampled(pools_.buffers[packet.buffer()].flow);
     const uint64_t time_ns = to_ns(window_start) + course.offset_ns();
-    if (is_past & (mix(time_ns * kGoldenStep + index_of(course.node())) < below)) [[unlikely]] {
+    const bool is_drawn = mix(time_ns * kGoldenStep + index_of(course.node())) < below;
+    if (is_past & is_drawn) [[unlikely]] {
       pools_.buffers[packet.buffer()].word &= ~Identity::kWhole;
       packet.course.clear_oversize();
       is_past = false;

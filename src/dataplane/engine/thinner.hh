@@ -17,7 +17,8 @@ class Thinner {
 
   // Takes a window's packets, and returns those that go on, in order. They last until the next call, and
   // `overrun` more may be read.
-  std::span<Packet> thin(std::span<Packet> due, RunTime window_start, const WholeFlows& whole, size_t overrun);
+  std::span<Packet> thin(std::span<Packet> due, RunTime window_start, const WholeFlows& whole,
+                         size_t overrun);
 
  private:
   const Demand& demand_;

@@ -37,7 +37,8 @@ class LumpNoise {
   bool has_been_full_ = false;
   double undue_drops_ = 0;  // Work that the whole load would still have had room for.
   double last_lump_ = 0;    // Its work.
-  // Of the last few dozen lumps' time, which decides who finds room in a full queue: the variance that lumps have added, all its variance, and its work.
+  // Of the last few dozen lumps' time, which decides who finds room in a full queue: the variance that lumps
+  // have added, all its variance, and its work.
   double lumps_squares_ = 0, all_squares_ = 0, all_work_ = 0;
 };
 

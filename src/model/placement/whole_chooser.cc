@@ -42,7 +42,8 @@ Least least_of(KnownNetwork known, Link link, uint64_t first, uint64_t end) {
   for (uint64_t epoch = first; epoch < end;) {
     const BucketChanges& changes = known.calendar.changes();
     const BucketChanges::Settings settings =
-        is_antenna ? changes.in(epoch, network.scenario().gateway.bucket, {other, kNoNode}, {satellite, other})
+        is_antenna
+            ? changes.in(epoch, network.scenario().gateway.bucket, {other, kNoNode}, {satellite, other})
         : satellite == other ? changes.in(epoch, network.scenario().satellite, {satellite, kNoNode})
                              : isl_settings(known, epoch, satellite, other);
     const Limiter limiter = Limiter::of(settings.bucket, fraction);
@@ -57,8 +58,8 @@ Least least_of(KnownNetwork known, Link link, uint64_t first, uint64_t end) {
 
 // A bucket on a pair's path.
 struct WholeChooser::Watched {
-  Link ends;  // For a satellite's own, both are that.
-  double real_bps = 0;  // The most that any one pair can send there.
+  Link ends;                         // For a satellite's own, both are that.
+  double real_bps = 0;               // The most that any one pair can send there.
   double bps = 0, bps_variance = 0;  // Of the whole synthetic load.
   double lumps_squares = 0;          // What lumps add to the sum of the squares of a second's packets' bits.
   bool is_hot = false;
@@ -71,9 +72,9 @@ struct WholeChooser::Survey {
   double hops_per_s = 0;
   std::vector<uint32_t> place_of;  // For each bucket of the slot, its position in `watched`.
   std::vector<Watched> watched;
-  std::vector<uint8_t> is_on_path;  // For each router.
-  std::vector<uint32_t> flows;  // Those of Demand::flows() that send.
-  std::vector<std::vector<uint32_t>> paths;               // Of each pair, each way.
+  std::vector<uint8_t> is_on_path;                      // For each router.
+  std::vector<uint32_t> flows;                          // Those of Demand::flows() that send.
+  std::vector<std::vector<uint32_t>> paths;             // Of each pair, each way.
   std::vector<std::pair<uint32_t, uint32_t>> passages;  // A flow that can be sampled, and what it passes.
 };
 
@@ -115,9 +116,10 @@ void WholeChooser::find_paths(const Slot& slot, Survey& survey) const {
     if (first == kNoNode) return;
     const auto [end, direction] =
         network_.is_server(from) ? std::pair{to, Direction::kDown} : std::pair{from, Direction::kUp};
-    const double real_bps = network_.is_server(end)
-                                ? INFINITY
-                                : network_.terminal_settings(network_.terminal_of(end)).top_rate_bps(direction);
+    const double real_bps =
+        network_.is_server(end)
+            ? INFINITY
+            : network_.terminal_settings(network_.terminal_of(end)).top_rate_bps(direction);
     std::vector<uint32_t>& path = survey.paths.emplace_back();
     const auto watch = [&](uint32_t bucket, Link ends) {
       uint32_t& place = survey.place_of[bucket];
@@ -196,9 +198,9 @@ void WholeChooser::find_offers(const Slot& slot, Survey& survey) const {
     if (some.size() >= kAtOnce) walk();
   };
   for (const uint32_t number : survey.flows) add(demand_.flows()[number], number);
-  for (uint32_t number = 0; const Flow& flow : demand_.all_flows().back()) {
-    if (survey.has(scenario.traffic[flow.entry])) add(flow, number);
-    ++number;
+  const std::span<const Flow> of_users = demand_.all_flows().back();
+  for (uint32_t number = 0; number < of_users.size(); ++number) {
+    if (survey.has(scenario.traffic[of_users[number].entry])) add(of_users[number], number);
   }
   walk();
 }
@@ -211,14 +213,16 @@ void WholeChooser::find_hot(const Slot& slot, Survey& survey) const {
     const double margin_bps = std::max({one.real_bps, (1 - network_.scenario().background.hot) * rate_bps,
                                         kSpread * std::sqrt(one.bps_variance)});
     // By Pollaczek and Khinchine's formula. One backlog in 20,000 is ten times the mean of those that wait.
-    const double wait_s = added_wait_s.emplace_back(one.lumps_squares / (2 * rate_bps * (rate_bps - one.bps)));
+    const double wait_s =
+        added_wait_s.emplace_back(one.lumps_squares / (2 * rate_bps * (rate_bps - one.bps)));
     one.is_hot = one.bps + margin_bps >= rate_bps || 10 * wait_s > queue_s * one.bps / rate_bps;
   }
   for (std::vector<uint32_t>& path : survey.paths) {
     std::erase_if(path, [&](uint32_t place) { return survey.watched[place].is_hot; });
     std::ranges::stable_sort(path, {}, [&](uint32_t place) { return added_wait_s[place]; });
     double sum_s = 0;
-    for (const uint32_t place : path) survey.watched[place].is_hot = (sum_s += added_wait_s[place]) > kMostLumpWaitS;
+    for (const uint32_t place : path)
+      survey.watched[place].is_hot = (sum_s += added_wait_s[place]) > kMostLumpWaitS;
   }
 }
 
@@ -233,7 +237,8 @@ void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
     const double uplink_bps = network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps;
     if (largest_lump_bits_ <= kShortS * uplink_bps) continue;
     for (size_t other = number; other-- > 0 && flows[other].from == sender;) whole.is_whole[other] = 1;
-    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;) whole.is_whole[other] = 1;
+    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;)
+      whole.is_whole[other] = 1;
   }
 }
 
@@ -266,12 +271,13 @@ void WholeChooser::find_ends(const Slot& slot, const Survey& survey, WholeFlows&
   for (size_t at = 0; at < flows.size(); ++at) {
     whole.hops_per_s += flows[at].packets_per_s * ends[at].hops;
     const uint32_t column = slot.column_of[index_of(destination_in(network_, slot, flows[at].flow))];
-    if (ends[at].router != kNoNode && column != RouteTable::kUnreachable) whole.note_past(ends[at].router, column);
+    if (ends[at].router != kNoNode && column != RouteTable::kUnreachable)
+      whole.note_past(ends[at].router, column);
   }
 }
 
 std::function<std::shared_ptr<const WholeFlows>(const Slot&)> chooser_of_whole_flows(const Network& network,
-                                                                       const Demand& demand) {
+                                                                                     const Demand& demand) {
   if (demand.whole_flows().empty()) return {};
   const Scenario& scenario = network.scenario();
   return [chooser = WholeChooser{network, demand, scenario.talking_pairs, scenario.background.sample}](

@@ -50,6 +50,6 @@ class WholeChooser {
 
 // For TimelineOptions, by the scenario's own pairs and sample. Empty if it needs none.
 std::function<std::shared_ptr<const WholeFlows>(const Slot&)> chooser_of_whole_flows(const Network& network,
-                                                                       const Demand& demand);
+                                                                                     const Demand& demand);
 
 }  // namespace skein

@@ -52,7 +52,9 @@ class Birth {
 
   bool is_ordinary() const { return (flow_ | to_) >> kNameBits == 0; }
   // These three require is_ordinary().
-  Identity ordinary_identity(RunTime block_start) const { return {block_start + since_block(), flow_, word()}; }
+  Identity ordinary_identity(RunTime block_start) const {
+    return {block_start + since_block(), flow_, word()};
+  }
   NodeId ordinary_to() const { return NodeId{to_}; }
   Nanos ordinary_delay() const { return Nanos{timing_ >> kTimeBits}; }
 

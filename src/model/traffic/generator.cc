@@ -14,7 +14,9 @@ constexpr uint32_t kNotBooked = UINT32_MAX;  // As a tag.
 uint64_t name_of(uint32_t flow, uint32_t tag) { return uint64_t{flow} << 32 | tag; }
 uint32_t flow_of(uint64_t name) { return static_cast<uint32_t>(name >> 32); }
 bool is_booked(uint64_t name) { return Rounds::tag_of(name) != kNotBooked; }
-const uint8_t* whole_flows_in(const Slot& slot) { return slot.whole_flows ? slot.whole_flows->is_whole.data() : nullptr; }
+const uint8_t* whole_flows_in(const Slot& slot) {
+  return slot.whole_flows ? slot.whole_flows->is_whole.data() : nullptr;
+}
 
 }  // namespace
 
@@ -197,7 +199,8 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
         shares_uplink = true;
       }
     }
-    if (demand_.has_whole_beside_sample() && (stream.is_whole || demand_.weights()[flow.entry] == 1)) [[unlikely]]
+    if (demand_.has_whole_beside_sample() && (stream.is_whole || demand_.weights()[flow.entry] == 1))
+        [[unlikely]]
       sender.pattern.mark_whole();
     const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, start.worker * worker_bins));
     // This is add_here()'s usual case.

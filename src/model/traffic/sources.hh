@@ -29,7 +29,8 @@ class Sources {
   Sources(const Scenario& scenario, const Demand& demand) : Sources(scenario, demand.flows(), true) {}
   // Those of Demand::whole_flows(), if there are any. No flow has more packets than in these.
   static Sources whole(const Scenario& scenario, const Demand& demand) {
-    return demand.whole_flows().empty() ? Sources{scenario, demand} : Sources{scenario, demand.whole_flows(), false};
+    return demand.whole_flows().empty() ? Sources{scenario, demand}
+                                        : Sources{scenario, demand.whole_flows(), false};
   }
 
   std::span<const Flow> flows() const { return flows_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -10,7 +11,7 @@ namespace skein {
 // The flows that a sample runs whole in one slot, and how far: see model/placement/whole_chooser.hh.
 class WholeFlows {
  public:
-  WholeFlows(size_t flows, size_t routers, size_t columns)
+  WholeFlows(std::size_t flows, std::size_t routers, std::size_t columns)
       : is_whole(flows), row_words_(columns / 64 + 1), row_of_(routers), past_(row_words_) {}
 
   // No hot bucket lies on the way from that router to that column.
@@ -33,7 +34,7 @@ class WholeFlows {
   double packets_per_s = 0, hops_per_s = 0, all_hops_per_s = 0;
 
  private:
-  size_t row_words_;
+  std::size_t row_words_;
   std::vector<uint32_t> row_of_;  // Where each router's bits start. The first row is empty.
   std::vector<uint64_t> past_;
 };

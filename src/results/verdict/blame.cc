@@ -210,7 +210,8 @@ class Inquiry {
              "`background.hot`, or try a sample in place of the lead.";
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
     // How much would run whole for their sake follows from the routes.
-    if (totals_.real.offered > 0) return how + " Add cores or hosts, or ask `skein check` for a sample that fits.";
+    if (totals_.real.offered > 0)
+      return how + " Add cores or hosts, or ask `skein check` for a sample that fits.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
                              std::max(header_.least_sample, present * kEasyLoad / need));
   }

@@ -13,7 +13,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Satellite k is over longitude 15 k, as is the group gK. Links have 100 Mbit/s, and a talks from 1 to b at 4.
+// Satellite k is over longitude 15 k, as is the group gK. Links have 100 Mbit/s, and a talks from 1 to b
+// at 4.
 class SampledRing {
  public:
   explicit SampledRing(std::string_view more, std::string_view uplink = "1 Gbit/s")
@@ -68,8 +69,8 @@ class SampledRing {
 };
 
 std::string sampled_load(int from, int to, int mbps, std::string_view more = {}) {
-  return fmt::format("[[traffic]]\nfrom = 'g{}'\nto = 'g{}'\nrate = '{} Mbit/s'\nsize = '100 B'\n{}\n", from, to,
-                     mbps, more);
+  return fmt::format("[[traffic]]\nfrom = 'g{}'\nto = 'g{}'\nrate = '{} Mbit/s'\nsize = '100 B'\n{}\n", from,
+                     to, mbps, more);
 }
 
 TEST(WholeChooser, TakesTheFlowsOfBusyBucketsOnAPairsPathEitherWay) {
@@ -82,7 +83,8 @@ TEST(WholeChooser, TakesTheFlowsOfBusyBucketsOnAPairsPathEitherWay) {
 TEST(WholeChooser, GoesByTheSlotsLeastRateAndTheEntriesThatSendInIt) {
   const std::string event = "[[events]]\nat = '5 s'\nlink = ['r/0/1', 'r/0/2']\nrate = '45 Mbit/s'";
   EXPECT_THAT(SampledRing{sampled_load(1, 2, 40) + event}.entries(), ElementsAre(0));
-  EXPECT_THAT(SampledRing{sampled_load(1, 2, 40) + sampled_load(0, 2, 50, "start = '20 s'")}.entries(), IsEmpty());
+  EXPECT_THAT(SampledRing{sampled_load(1, 2, 40) + sampled_load(0, 2, 50, "start = '20 s'")}.entries(),
+              IsEmpty());
 }
 
 TEST(WholeChooser, TakesABucketThatBurstsMayFillOrAtWhichWaitsAddUp) {
