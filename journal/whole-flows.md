@@ -1,3 +1,3 @@
 # Whole flows under a sample
 
-TBD
+Lumps get real packets' loss at a full queue wrong: see [the error of lumps](the-error-of-lumps.md). So the flows that meet a talking pair at a busy bucket run whole, up to the last such bucket.
