@@ -4,7 +4,7 @@ import random
 
 import pytest
 from support.offline import MS, Packet, send, stream
-from support.program import LATE
+from support.program import BAD_INPUT, LATE
 from test_background_limits import LINK, ring
 from test_sample_verdict import BURSTS, CALL, FAST, five_links, loss, mean_wait_ns
 
@@ -37,6 +37,20 @@ def test_a_pair_fares_as_under_the_whole_load_where_lumps_would_be_wrong(skein, 
     whole, sampled = (send(skein, settings | {"background": {"sample": k}}, packets) for k in (1, sample))
     assert loss(sampled.summary["real"]) == pytest.approx(loss(whole.summary["real"]), abs=0.01)
     assert mean_wait_ns(sampled) == pytest.approx(mean_wait_ns(whole), abs=0.3 * MS)
+
+
+def test_if_every_flow_runs_whole_each_real_packet_ends_as_with_no_sample(skein):
+    """The terminals' uplinks are busy, and must space the packets out as they would."""
+    settings = tandem(("g0", "g5", 500), ("g1", "g4", 700), terminal={"up_rate": "60 Mbit/s"})
+    whole, sampled = (send(skein, settings | more, poisson()) for more in ({}, SAMPLE))
+    assert whole.summary["real"]["queue_full"] > 100
+    assert [row["due_ns"] for row in sampled.packets] == [row["due_ns"] for row in whole.packets]
+
+
+def test_the_demands_figures_are_refused_beside_flows_that_run_whole(skein):
+    settings = skein.write(tandem(("g0", "g5", 500), record={"demands": True}, **SAMPLE))
+    assert "record.demands = false" in skein("check", settings, expect=BAD_INPUT).stderr
+    skein("run", settings, "--offline")
 
 
 def test_flows_that_miss_the_pairs_stay_sampled_and_whole_ones_are_thinned_past_them(skein):

@@ -85,7 +85,6 @@ WholeChooser::WholeChooser(const Network& network, const Demand& demand, Talking
     for (const auto& [bytes, share] : traffic.sizes) {
       entry.bits += share * 8 * bytes;
       entry.bits_squared += share * 64 * bytes * bytes;
-      if (traffic.can_be_sampled) largest_lump_bits_ = std::max(largest_lump_bits_, 8 * bytes / sample);
     }
     entry.weight = weight_of(network.scenario(), traffic);
     entry.lumps_noise = traffic.can_be_sampled ? 1 / sample - 1 : 0;
@@ -226,19 +225,26 @@ void WholeChooser::find_hot(const Slot& slot, Survey& survey) const {
   }
 }
 
-// A long lump would bunch whole packets on their terminal's uplink, so there a sender's flows go together.
+// Lumps bunch the whole packets that wait behind them. So a sender's other flows run whole too, unless they
+// seldom have its uplink.
 void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
-  constexpr double kShortS = 1e-3;
-  const std::vector<Flow>& flows = demand_.flows();
+  constexpr double kSeldom = 0.01;
   for (const auto& [number, place] : survey.passages) {
-    if (!survey.watched[place].is_hot || std::exchange(whole.is_whole[number], 1) != 0) continue;
-    const NodeId sender = flows[number].from;
-    if (network_.is_router(sender)) continue;
-    const double uplink_bps = network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps;
-    if (largest_lump_bits_ <= kShortS * uplink_bps) continue;
-    for (size_t other = number; other-- > 0 && flows[other].from == sender;) whole.is_whole[other] = 1;
-    for (size_t other = number; ++other < flows.size() && flows[other].from == sender;)
-      whole.is_whole[other] = 1;
+    if (survey.watched[place].is_hot) whole.is_whole[number] = 1;
+  }
+  const std::vector<Flow>& flows = demand_.flows();
+  for (size_t end = 0; end < flows.size() && !network_.is_router(flows[end].from);) {
+    const size_t first = end;
+    const NodeId sender = flows[first].from;
+    bool has_whole = false;
+    double lumps_bps = 0;
+    for (; end < flows.size() && flows[end].from == sender; ++end) {
+      const Entry& entry = entries_[flows[end].entry];
+      has_whole |= whole.is_whole[end] != 0;
+      lumps_bps += whole.is_whole[end] != 0 ? 0 : flows[end].packets_per_s * entry.weight * entry.bits;
+    }
+    if (has_whole && lumps_bps > kSeldom * network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps)
+      std::fill_n(&whole.is_whole[first], end - first, 1);
   }
 }
 

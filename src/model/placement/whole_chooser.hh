@@ -45,7 +45,6 @@ class WholeChooser {
   const Demand& demand_;
   TalkingPairs pairs_;
   std::vector<Entry> entries_;
-  double largest_lump_bits_ = 0;
 };
 
 // For TimelineOptions, by the scenario's own pairs and sample. Empty if it needs none.

@@ -95,6 +95,11 @@ void read_record(Section& section, Scenario& scenario) {
       std::ranges::any_of(scenario.traffic, [](const Traffic& one) { return one.matrix != nullptr; });
   scenario.record_demands =
       (section.has("demands") ? section.flag("demands", false) : has_matrix) && scenario.demands > 0;
+  if (scenario.record_demands && chooses_whole_flows(scenario)) {
+    throw InputError(
+        "record.demands: a sample runs flows whole where they meet real packets, which would skew their "
+        "demands' figures; set record.demands = false, or run the whole load");
+  }
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,

@@ -93,10 +93,10 @@ TEST(WholeChooser, TakesABucketThatBurstsMayFillOrAtWhichWaitsAddUp) {
   EXPECT_THAT(SampledRing{sampled_load(1, 4, 78)}.entries(), ElementsAre(0));
 }
 
-TEST(WholeChooser, TakesASendersOtherFlowsOnlyIfTheirLumpsAreLong) {
+TEST(WholeChooser, TakesASendersOtherFlowsUnlessTheySeldomHaveItsUplink) {
   const std::string loads = sampled_load(1, 2, 85) + sampled_load(1, 0, 1);
   EXPECT_THAT(SampledRing(loads, "10 Mbit/s").entries(), ElementsAre(0));
-  EXPECT_THAT(SampledRing(loads, "6 Mbit/s").entries(), ElementsAre(0, 1));
+  EXPECT_THAT(SampledRing(loads, "4.5 Mbit/s").entries(), ElementsAre(0, 1));
 }
 
 TEST(WholeChooser, ThinsAFlowJustPastItsLastHotBucket) {
