@@ -243,7 +243,8 @@ void WholeChooser::mark_flows(const Survey& survey, WholeFlows& whole) const {
       has_whole |= whole.is_whole[end] != 0;
       lumps_bps += whole.is_whole[end] != 0 ? 0 : flows[end].packets_per_s * entry.weight * entry.bits;
     }
-    if (has_whole && lumps_bps > kSeldom * network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps)
+    if (has_whole &&
+        lumps_bps > kSeldom * network_.terminal_settings(network_.terminal_of(sender)).up.rate_bps)
       std::fill_n(&whole.is_whole[first], end - first, 1);
   }
 }

@@ -42,13 +42,14 @@ void refuse_too_fast(const Network& network, const Flow& flow) {
 }
 
 // Puts the row of each flow in `rows`.
-std::vector<Flow> flows_of_matrix(const Network& network, uint32_t entry, Rates rates, std::vector<uint32_t>& rows) {
+std::vector<Flow> flows_of_matrix(const Network& network, uint32_t entry, Rates rates,
+                                  std::vector<uint32_t>& rows) {
   const double packet_bits = 8 * mean_lump_bytes(network.scenario(), network.scenario().traffic[entry]);
   const double whole_bits = 8 * mean_packet_bytes(network.scenario().traffic[entry]);
   std::vector<std::pair<Flow, uint32_t>> drawn;
   draw_matrix_flows(network, entry, [&](const MatrixFlow& one) {
     Flow flow{one.from, one.to,       static_cast<uint16_t>(entry),
-                    false,    Flow::kNoPop, static_cast<float>(one.rate_bps / packet_bits)};
+              false,    Flow::kNoPop, static_cast<float>(one.rate_bps / packet_bits)};
     refuse_too_fast(network, flow);
     if (flow.packets_per_s <= 0) return;
     if (rates == Rates::kWhole) flow.packets_per_s = static_cast<float>(one.rate_bps / whole_bits);
