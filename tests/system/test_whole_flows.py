@@ -41,7 +41,7 @@ def test_a_pair_fares_as_under_the_whole_load_where_lumps_would_be_wrong(skein, 
 
 def test_if_every_flow_runs_whole_each_real_packet_ends_as_with_no_sample(skein):
     """The terminals' uplinks are busy, and must space the packets out as they would."""
-    settings = tandem(("g0", "g5", 500), ("g1", "g4", 700), terminal={"up_rate": "60 Mbit/s"})
+    settings = tandem(("g0", "g5", 500), ("g1", "g4", 700), terminal={"up_rate": "100 Mbit/s"})
     settings["endpoints"][0]["up_rate"] = "1 Gbit/s"  # So every bucket on its way is hot.
     whole, sampled = (send(skein, settings | more, poisson()) for more in ({}, SAMPLE))
     assert whole.summary["real"]["queue_full"] > 100
