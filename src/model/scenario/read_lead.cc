@@ -20,7 +20,8 @@ std::optional<std::string_view> why_no_lead(const Scenario& scenario) {
   const auto backs_off = [](const Traffic& traffic) { return traffic.users && traffic.users->backs_off(); };
   if (std::ranges::any_of(scenario.traffic, backs_off))
     return "users that back off cannot run ahead and still yield to real flows";
-  if (!scenario.cells.empty()) return "a cell's members take turns, so some cannot run ahead of the others";
+  if (std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.endpoints.empty(); }))
+    return "a cell's members take turns, so none can run ahead of an endpoint among them";
   if (scenario.control.has_controller()) return "a controller would measure no real packet's load";
   if (scenario.control.records_loads)
     return "record.loads would miss what real packets take from the background";
