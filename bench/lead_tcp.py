@@ -4,6 +4,8 @@
     bench/lead_tcp.py build/skein --seeds 1 2 3 --jobs 6
 
 Each run is in real time, and needs about two cores. A row has the mean over the seeds, and the range.
+TCP never does the same twice, so `replay` also sends each run's own packets through the exact model, and has
+the worst error of the transfer's mean wait and loss.
 """
 
 import argparse
@@ -39,6 +41,8 @@ class Outcome(NamedTuple):
     mbps: float
     round_trip_ms: float
     loss: float  # Of the transfer, in percent.
+    wait_off_ms: float
+    loss_off: float
 
 
 def scenario_of(trial: Trial, given: argparse.Namespace) -> scenario.Scenario:
@@ -59,17 +63,19 @@ def scenario_of(trial: Trial, given: argparse.Namespace) -> scenario.Scenario:
     }
 
 
+def skein(program: str, folder: str, *arguments: str) -> str:
+    environment = {**os.environ, "XDG_DATA_HOME": folder}
+    done = subprocess.run([program, *arguments], env=environment, capture_output=True, text=True)
+    if done.returncode not in (0, LATE):
+        sys.exit(done.stdout + done.stderr)
+    return done.stdout
+
+
 def run(trial: Trial, given: argparse.Namespace) -> Outcome:
     with tempfile.TemporaryDirectory() as folder:
         file, out = scenario.write(scenario_of(trial, given), Path(folder, "case.toml")), Path(folder, "out")
-        done = subprocess.run(
-            [given.program, "run", str(file), "--out", str(out)],
-            env={**os.environ, "XDG_DATA_HOME": folder},
-            capture_output=True,
-            text=True,
-        )
-        if done.returncode not in (0, LATE):
-            sys.exit(done.stdout + done.stderr)
+        skein(given.program, folder, "run", str(file), "--out", str(out))
+        pairs = json.loads(skein(given.program, folder, "replay", str(out), "--exact", "--json"))["pairs"]
         verdict = json.loads((out / "summary.json").read_text())["verdict"]
         rows = pandas.read_csv(
             out / "packets.csv", usecols=["from", "protocol", "bytes", "sent_ns", "due_ns", "fate"]
@@ -78,11 +84,14 @@ def run(trial: Trial, given: argparse.Namespace) -> Outcome:
     data = rows[(rows["from"] == "e0") & (rows["protocol"] == TCP)]
     arrived = data[data["fate"] == "delivered"]
     pings = rows[(rows["protocol"] == ICMP) & (rows["fate"] == "delivered")]
+    (pair,) = (pair for pair in pairs if pair["from"] == "e0")
     return Outcome(
         verdict,
         8e3 * arrived["bytes"].sum() / (given.seconds * 1000 * MS - SETTLED_NS),
         (pings["due_ns"] - pings["sent_ns"]).groupby(pings["from"]).mean().sum() / MS,
         100 - 100 * len(arrived) / len(data),
+        abs(pair["run"]["mean_wait_ns"] - pair["exact"]["mean_wait_ns"]) / MS,
+        100 * abs(pair["run"]["lost"] - pair["exact"]["lost"]) / pair["packets"],
     )
 
 
@@ -102,15 +111,17 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     given = parser.parse_args()
 
-    print("| ring | TCP | lead | Mbit/s | round trip, ms | loss, % | verdicts |\n" + "|---" * 7 + "|")
+    print("| ring | TCP | lead | Mbit/s | round trip, ms | loss, % | replay: ms, points | verdicts |")
+    print("|---" * 8 + "|")
     rows = list(itertools.product(given.rings, given.congestion_controls, ["0 s", given.lead]))
     with ThreadPoolExecutor(given.jobs) as pool:
         outcomes = pool.map(
             lambda trial: run(trial, given), [Trial(*row, seed) for row in rows for seed in given.seeds]
         )
         for row in rows:
-            verdicts, *figures = zip(*itertools.islice(outcomes, len(given.seeds)), strict=True)
-            cells = [*row, *(spread(list(values)) for values in figures), ", ".join(verdicts)]
+            verdicts, *figures, waits, losses = zip(*itertools.islice(outcomes, len(given.seeds)), strict=True)
+            cells = [*row, *(spread(list(values)) for values in figures)]
+            cells += [f"{max(waits):.3f}, {max(losses):.2f}", ", ".join(verdicts)]
             print(f"| {' | '.join(cells)} |", flush=True)
 
 
