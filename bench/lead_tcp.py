@@ -119,7 +119,9 @@ def main() -> None:
             lambda trial: run(trial, given), [Trial(*row, seed) for row in rows for seed in given.seeds]
         )
         for row in rows:
-            verdicts, *figures, waits, losses = zip(*itertools.islice(outcomes, len(given.seeds)), strict=True)
+            verdicts, *figures, waits, losses = zip(
+                *itertools.islice(outcomes, len(given.seeds)), strict=True
+            )
             cells = [*row, *(spread(list(values)) for values in figures)]
             cells += [f"{max(waits):.3f}, {max(losses):.2f}", ", ".join(verdicts)]
             print(f"| {' | '.join(cells)} |", flush=True)

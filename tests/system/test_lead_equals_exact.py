@@ -133,7 +133,8 @@ def test_a_random_world_with_cells_that_have_no_endpoint(skein, seed, hosts):
         group["radius"] = "100 km"
     rates = {"up_rate": "9 Mbit/s", "down_rate": "7 Mbit/s"}
     settings["cells"] = [
-        {"members": group, "sharing": draw.choice(["fair", "fifo"]), **rates} for group in ("west", "east", "south")
+        {"members": group, "sharing": draw.choice(["fair", "fifo"]), **rates}
+        for group in ("west", "east", "south")
     ]
     packets = [one for pair in ("we", "ew", "sv", "vs") for one in poisson(draw, pair, 3e6, 900 * MS, 1000)]
     exact = send(skein, settings, packets)
