@@ -115,9 +115,8 @@ def main() -> None:
     print("|---" * 8 + "|")
     rows = list(itertools.product(given.rings, given.congestion_controls, ["0 s", given.lead]))
     with ThreadPoolExecutor(given.jobs) as pool:
-        outcomes = pool.map(
-            lambda trial: run(trial, given), [Trial(*row, seed) for row in rows for seed in given.seeds]
-        )
+        trials = [Trial(ring, tcp, lead, seed) for ring, tcp, lead in rows for seed in given.seeds]
+        outcomes = pool.map(lambda trial: run(trial, given), trials)
         for row in rows:
             verdicts, *figures, waits, losses = zip(
                 *itertools.islice(outcomes, len(given.seeds)), strict=True
