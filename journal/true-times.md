@@ -44,13 +44,17 @@ The bound is tight on an outage: 610 packets were off, for 563 displaced. It is 
 
 **Wrong guess:** that this also covered the mean delay. In 100 random worlds with random cuts and moves, no real pair of a `valid` run was off, but one had a mean synthetic delay of 62.8 ms for 51.1. An overloaded queue remembers a gap or a burst for seconds, and no count bounds that. So a run with any displaced packet gives that figure under another name.
 
-## More slack
+## More slack, and more hosts
 
-Halyard as above, with a lead of 3 s.
+Halyard as above, with a lead of 3 s, and pairs that are known from the start. The synthetic columns are differences from the exact model.
 
-| slack | displaced | loss, points | mean synthetic delay, ms | worst real pair: ms; points | verdict |
+| hosts; slack | displaced | loss, points | mean delay, ms | worst real pair: ms; points | verdict |
 |---|---|---|---|---|---|
-| 50 ms | 1.6% | -0.013 | 0.10 | 0.11; 0.67 | `late`: three pairs are up to 6% rough |
-| 100 ms | 3.2% | -0.004 | 0.20 | 0.15; 0.91 | `late` for both |
+| 1; none | | -0.024 | 0.00 | 0.03; 0.18 | `valid` |
+| 8; 20 ms | 0.64% | -0.020 | 0.05 | 0.11; 0.30 | `late`: one pair is 1.15% rough |
+| 8; 50 ms | 1.6% | -0.013 | 0.10 | 0.10; 0.24 | `valid` |
+| 8; 100 ms, on an earlier build | 3.2% | -0.004 | 0.20 | 0.15; 0.91 | `late` |
+| 16; 20 ms | 0.89% | -0.019 | 0.07 | 0.07; 0.42 | `late`: the same pair |
+| 32; 20 ms | 1.2% | -0.016 | 0.08 | 0.06; 0.24 | `valid` |
 
-The figures stay near the exact model's, so both verdicts are too strict here. The loss includes the 0.024 points that a lead spares.
+All stay near the exact model, so the verdicts are too strict here. The rough packets probably met bursts at cold buckets. Leaving those summaries out would also hide the true queues that new routes make.

@@ -23,6 +23,8 @@ std::optional<MoveRequest> BalanceWatch::look(std::span<const Progress> hosts,
   if (std::optional<Balancer::Advice> advice = balancer_.take_advice(up & ~spared, working_ & up)) {
     advice_ = std::move(*advice);
     is_urgent_ = !moves_freely_ || !advice_.relieved.empty();
+  } else if (std::vector<double> speeds = balancer_.first_speeds(working_ & up); !speeds.empty()) {
+    advice_.speeds = std::move(speeds);
   }
 
   // Time for a report to come, for the hosts to agree, and for a host that builds more slowly than this one.
