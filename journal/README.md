@@ -128,6 +128,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [Slack](slack.md) | Parking packets between hosts, with and without a taper, and where the taper is wrong |
 | [True times](true-times.md) | Keeping the bursts of slack from real packets, and counting what it may change of the rest |
+| [Fresher cuts](fresher-cuts.md) | Cutting by newer speeds, what each host repeats, and why a crossing is still dear |
 | [Speed with slack](speed-with-slack.md) | Where a host with slack spends its time, and what frames, slabs and crossings gained |
 | [No consensus](no-consensus.md) | Why hosts first agreed on nothing after the start |
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |
