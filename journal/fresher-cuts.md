@@ -41,7 +41,9 @@ All but the second, together, on 32 quiet cores, in turns. Halyard at scale 4 ra
 | Eight, delayed, 20 ms | 46.8, 48.1, 44.1 | 50.8, 45.6, 49.1 |
 | Eight, delayed, 50 ms | 48.8, 46.3, 44.5 | 46.9, 47.2, 47.7 |
 
-**No gain is shown,** and none was timed by itself. The second row may even have lost 3%. Those hosts are equal, so fresher speeds cannot help them, but the cheaper loops should have. Eight hosts carry 0.66 of one here, where runs of 1.5 s, with no slot's start in them, [gave 0.75](speed-with-slack.md).
+**No gain is shown,** and none was timed by itself. Those hosts are equal, so fresher speeds cannot help them, but the cheaper loops should have. Eight hosts carry 0.66 of one here, where runs of 1.5 s, with no slot's start in them, [gave 0.75](speed-with-slack.md).
+
+Six more pairs of the second row, of 3 s, gave 47.1, 44.4, 45.4, 44.1, 50.9 and 53.7 before, and 46.2, 49.6, 40.8, 49.4, 49.6 and 51.7 after. They follow the time that the machine lost to its hypervisor. **At equal losses the new build is about 3% slower** there, while the delayed rows are level or better. The rarer looks for frames and the larger table of flows are the suspects, and should be timed apart.
 
 ## What stands in the way
 
