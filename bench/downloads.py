@@ -156,6 +156,7 @@ def figures(got: Outcome, seconds: float) -> list[object]:
         f"{8e-6 * got.bytes_down / seconds:.0f}" if got.bytes_down else "-",
         f"{got.round_trip_ns / 1e6:.1f}" if got.round_trip_ns else "-",
         f"{packets / 1e3 / seconds:.0f}",
+        f"{real['joined'] / packets:.0%}",
         got.threads,
         *(f"{1e6 * each / packets:.1f}" for each in (thread_s, got.cores_s)),
         percent(real["late"], packets),
@@ -180,8 +181,8 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="likewise")
     given = parser.parse_args()
     table = Table(
-        *("skein", "traffic", "flows", "seed", "Mbit/s", "trip ms", "k/s ", "threads", "thread us"),
-        *("cores us", "late    ", "p99 us", "stolen s", "verdict"),
+        *("skein", "traffic", "flows", "seed", "Mbit/s", "trip ms", "k/s ", "joined", "threads"),
+        *("thread us", "cores us", "late    ", "p99 us", "stolen s", "verdict"),
     )
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)

@@ -1,7 +1,8 @@
-"""On a small virtual machine, a run keeps its cores from halting, and only for as long as it lasts."""
+"""In a virtual machine, the cores that endpoints are steered to do not halt for as long as a run lasts."""
 
 import contextlib
 import os
+import re
 import resource
 import signal
 from pathlib import Path
@@ -11,13 +12,15 @@ import pytest
 from support.scenario import scenario
 from support.waiting import wait_until
 
-CORES = sorted(os.sched_getaffinity(0))[-2:]
+CORES = sorted(os.sched_getaffinity(0))[-4:]
+GIVEN, LEFT = CORES[:2], CORES[2:]
+FAST = {"up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
 STOLEN_FIELD = 8
 
 
 def is_stolen_from():
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    return any(int(row[STOLEN_FIELD]) for row in rows if row[0] in [f"cpu{core}" for core in CORES])
+    return any(int(row[STOLEN_FIELD]) for row in rows if row[0] in [f"cpu{core}" for core in LEFT])
 
 
 def has_quota():
@@ -48,12 +51,14 @@ def polled_cores(skein):
 
 @pytest.mark.parametrize("end", ["stop", "kill"])
 def test_each_core_is_polled_until_the_run_ends(skein, end):
+    if len(CORES) < 4 or [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] < [6, 6]:
+        pytest.skip("packets are not steered")
     if not is_stolen_from() or has_quota():
         pytest.skip("no hypervisor takes these cores, or polling would use up a quota")
     skein.prefix = ["taskset", "-c", ",".join(map(str, CORES))]
-    run = skein.start_run(scenario(duration="600 s"))
+    run = skein.start_run(scenario(duration="600 s", terminal=FAST), "--cores", ",".join(map(str, GIVEN)))
     (host,) = wait_until(
-        lambda: [host for host, cores in polled_cores(skein).items() if cores == CORES], "the polling"
+        lambda: [host for host, cores in polled_cores(skein).items() if cores == LEFT], "the polling"
     )
     if end == "kill":
         os.kill(host, signal.SIGKILL)

@@ -83,18 +83,6 @@ bool is_cut_again(const RunPlan& plan, const Network& network) {
   return !plan.replay && !plan.no_moves && (plan.offline || network.scenario().background.has_lead());
 }
 
-// A real packet waits for these to wake. On a larger machine, threads that nap may be on any of many. Between
-// machines a core that polls delays the kernel's own threads, which carry the frames.
-Cores cores_to_keep_awake(const ShardSetup& setup, const Edge& edge) {
-  constexpr size_t kFewCores = 4;
-  const ThreadPlan& threads = setup.layout.threads;
-  if (std::max(setup.plan.hosts_sharing_cores, 1U) < setup.plan.hosts.size()) return {};
-  if (Cores receiving = edge.receiving_cores(); !receiving.empty()) return receiving;
-  const bool naps_on_few =
-      threads.nap > Nanos{0} && threads.own_cores.empty() && allowed_cores().size() <= kFewCores;
-  return naps_on_few && setup.host == HostId{0} ? allowed_cores() : Cores{};
-}
-
 }  // namespace
 
 ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
@@ -162,7 +150,9 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
-  if (const Cores cores = cores_to_keep_awake(setup, *edge_); !cores.empty() && IdlePoller::would_help(cores))
+  // Between machines a core that polls delays the kernel's own threads, which carry the frames.
+  const bool has_all_hosts = std::max(setup.plan.hosts_sharing_cores, 1U) >= setup.plan.hosts.size();
+  if (const Cores cores = edge_->receiving_cores(); has_all_hosts && IdlePoller::would_help(cores))
     idle_poller_.emplace(cores);
 }
 
