@@ -108,6 +108,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
 | [Eight downloads on four cores](downloads-on-four-cores.md) | The roofline of a real packet. Steering halves its cost, and threads follow the measured load |
+| [A real packet's misses](a-packets-misses.md) | Overlapping the cache misses of a packet's way, reading large sends uncut, and the figures for TCP, QUIC and small datagrams |
 | [Where a real packet's time goes](a-real-packets-way.md) | Each part from the sender's call to the receiver's wake-up, why the late ones are late, and what AF_XDP, taps and io_uring would gain |
 | [Threads and interrupts for real packets](threads-for-real-packets.md) | The plan starved the edge. Why Mainsail at 0.1 does not fit 16 slow cores |
 | [A core for the builder](a-core-for-the-builder.md) | Applications starved it, and the hypervisor got the blame |

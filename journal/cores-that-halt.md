@@ -24,7 +24,7 @@ So nearly all that the hypervisor took was the wait of a core that had halted, a
 | Shorter naps | No cure, by the table, and each wake-up costs the demo 10 µs or more |
 | `/dev/cpu_dma_latency`, or the kernel's `idle=poll` | They need root, and change the whole machine. Not tried |
 | A second thread that moves a stalled one | [It made the demo later](demo-on-two-cores.md) |
-| **A thread on each core that polls at the least priority** | Chosen |
+| **A thread on each core that polls at the least priority** | Chosen, for the cores that endpoints are steered to |
 
 With autogroups a thread's priority counts only in its session, so the pollers are a process with a session of its own, at nice 19. They also yield. Eight demos ran side by side, with the pollers in a session of nice 0:
 
@@ -36,6 +36,31 @@ With autogroups a thread's priority counts only in its session, so the pollers a
 
 On a Zen 3 guest whose host was far overloaded, 24 demos lost 10 to 16 s each. Eight beside them with pollers lost 1.4 to 5.8 s, and had 1,000 to 7,100 packets late against 7,500 to 18,400.
 There 112 downloads lost as much with pollers as without, since the guest as a whole had no more to get.
+
+## As built
+
+On a quiet 32-core Zen 3 guest, with a switch for the pollers. Sixty downloads had `--cores 0-15` for 30 s, at 870,000 to 910,000 packets a second:
+
+| | real packets late, % | p99 error, µs |
+|---|---|---|
+| No pollers, seed 1 | 1.4 | 1,257 |
+| Pollers, seed 1, in two runs | 0.16, 0.053 | 362, 331 |
+| Seeds 2 and 3 | 0.82, 0.023 | 455, 322 |
+
+The second run of seed 1 had the kernel cut large sends. Eight downloads on four cores were `valid` with pollers and without, since nothing was stolen.
+
+**They were taken out again for the demo.** Four demos with pollers ran beside four without, in four rounds:
+
+| stolen from those without, ms | real packets late without pollers | with |
+|---|---|---|
+| 10 to 40 | 6, 12, 12, 15 | 45, 53, 100, 107 |
+| 40 to 70 | 9, 14, 16, 16 | 40, 85, 132, 146 |
+| 180 to 210 | 46, 55, 58, 71 | 25, 52, 56, 129 |
+| 510 to 550 | 346, 416, 419, 419 | 35, 117, 132, 141 |
+
+The limit is 38. So they spoilt the runs that could be `valid`, and made none of the others so. The likely cause is that a thread which has had more than its share must wait behind even the least of others, where on an empty core it runs at once.
+
+**Wrong guess.** That the demo would gain most, since it lost most.
 
 **The price.** Those cores look busy, and use power or a provider's credits for as long as the run lasts. So it is done only on cores that a hypervisor has taken time from, and never under a quota.
 A program in another cgroup with a processor weight of its own could lose up to half of such a core. That was not measured.

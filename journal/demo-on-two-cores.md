@@ -67,7 +67,7 @@ Every later wake-up goes to the idle core, and that core is idle too briefly to 
 | **A timer has them yield every 0.25 ms** | 2 | 21, 153 |
 | That, with a slice of 0.1 ms | 22 | 35, 39, 137 |
 | They sleep for a moment in place of yielding | 7 | 16, 331 |
-| That, with the short slice | 8 | 77, 145, 406 |
+| That, with the short slice | 7 | 77, 145, 406 |
 
 The last figure in each row is of the traced run. Other work shared the guest, so the first column is the better guide. The second row is `Courtesy`. A thread stops yielding once that has cost it 1 ms, so a builder is not starved on a busy machine.
 Yielding had been tried above, but while three builders still started together, which left no core to give.
