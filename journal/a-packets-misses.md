@@ -62,6 +62,40 @@ Slots of 64 kB would have made the ring 40 times as large, and a ring of variabl
 
 **Wrong guesses.** That a packet on fewer threads would be the gain. And that the tick already joined all that it could.
 
+## After
+
+On two 32-core Zen 3 guests that ran nothing else. They are slower than the Zen 5, which could not be had quiet and whole. [The manual](../docs/performance.md#real-packets) has the table of TCP, QUIC and small datagrams, from the second.
+
+| downloads, with `--cores 0-15` | thousand packets/s | thread µs | late, % | stolen from skein's cores, s |
+|---|---|---|---|---|
+| 45, for 30 s | 674 | 9.6 | 0.81 | 2.1 |
+| 60, seeds 1 to 3 | 895, 880, 909 | 9.5, 9.2, 8.6 | 0.16, 0.82, **0.023** | 4.5, 2.6, 1.1 |
+| 76, seeds 11 to 13 | 1,130, 1,152, 1,125 | 9.4, 9.4, 8.9 | 2.8, 2.3, **0.064** | 14, 15, 2.2 |
+| Release 0.5.1: 76 and 48, for 6 s | 1,147 and 798 | 12 and 13 | 34 and 0.093, both `late` | 0.1 |
+
+An earlier try of 112 downloads met a Zen 3 guest that lost up to 67 s in a run of 5. Its best two runs carried 820,000 and 910,000 packets a second with about half late, and nearly all of those had come late to their transmitter.
+
+**The demo** was `valid` in 18 runs of 18, with 0 to 22 real packets late, of the 38 allowed. Release 0.5.1 beside it was `valid` in 4 of 6, with 13 to 54. At most 40 ms was stolen from any.
+[On the other guest](cores-that-halt.md), eight runs that lost 10 to 70 ms were six times `valid` and twice `usable`, and eight that lost 180 ms or more were all `late`.
+
+**TCP's throughput and round trips.** Eight downloads ran for 8 s with each seed, twice. Root had four cores, and so a tick and uncut sends. An ordinary user had 12, and so no uncut sends, and a tick only at times.
+
+| | packets joined, % | Mbit/s: much joined, little | round trip, ms |
+|---|---|---|---|
+| BBR | 74 to 76, against 3 to 15 | 1,119, 1,120; 1,189, 1,188; 1,120, 1,104 | 58.3, 58.1; 58.2, 58.5; 55.8, 55.3 |
+| Reno | 32 to 38, against 5 or 6 | 389, 400; 403, 359; 353, 354 | 44.2, 44.1; 38.6, 37.9; 37.4, 37.5 |
+
+Reno's rate goes by random loss, so three seeds cannot show a change of under a tenth. CUBIC was not run, since these guests do not allow it as a default. BBR's runs had a tenth fewer packets when joined, which were acknowledgements.
+
+## What stands in the way
+
+- **The hypervisor takes even cores that poll.** It took 0.2 to 3% of skein's 16, and the verdict allows 0.1% of packets. A stall in a turn, or of a receiver's core, cannot be taken over.
+- **1.5 million was not shown.** Half of a Zen 5 guest carried half of it for 30 s, in one run. A whole one may, but each of the eight receivers would be about 70% busy, and they fill first.
+- **A packet takes 6 to 9 µs, not 5.** Sends are 2.5 of them, and half of the sends are acknowledgements, which cannot be joined. The rest is flat.
+- **Eight flows of small datagrams on four cores are `late`,** with 6 to 11%. The four cores were 95% busy.
+- **With 200 slow endpoints nothing was gained,** since their segments are too far apart to be joined. More packets were late than in 0.5.1, in one run each: 0.003 to 0.45% against 0.007% or less. That was not looked into.
+- **A `late` demo still mostly blames its applications,** even where the hypervisor has taken 0.5 s.
+
 ## The application that failed
 
 In the last round one of 200 applications failed in a run of UDP flows. iperf3's server answers a new UDP flow with one datagram, and never repeats it. The `starlink` preset loses 0.07% of packets on the way down, so about one run of 100 flows in 15 should lose an answer.
