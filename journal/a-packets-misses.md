@@ -100,4 +100,4 @@ Reno's rate goes by random loss, so three seeds cannot show a change of under a 
 
 In the last round one of 200 applications failed in a run of UDP flows. iperf3's server answers a new UDP flow with one datagram, and never repeats it. The `starlink` preset loses 0.07% of packets on the way down, so about one run of 100 flows in 15 should lose an answer.
 The sixth of a series of such runs did. That datagram's row was `no_link` with the detail `loss`, and its client ended with "unable to read from stream socket". With a loss of 15%, one client of 12 failed in the same way. No packet was lost by skein.
-The first failure's output was not kept, so its cause is inferred.
+So did one in 16 further runs, with the benchmark's own seed and rates. The first failure's output was not kept, nor was that of another in the table's run as root, so their cause is inferred.
