@@ -53,6 +53,8 @@ These ran on one host, where slack parks nothing but rules out following. Mainsa
 
 Comparing single packets, and not means, then showed [a burst that the front never got](bugs/cold-uplinks-queue-never-reaches-the-front.md). Halyard's row is from before that fix.
 
+Those runs are also from before [other traffic on an approach counted](bugs/lead-drops-too-many-behind-a-cold-link.md). By forecast that took Halyard at 2.3 from 20 to 23 M hops a second, and from 6.7 to 7.4 M copies, so the bound is now an eighth.
+
 ## What failed: summaries in place of copies
 
 A call takes 0.2 to 1% of a link, so I hoped that a followed bucket could replace any hot one that does not overflow. I dumped every backlog of 60 s of Halyard's background.
@@ -79,4 +81,4 @@ A finer forecast does not help either. Walking all 1.26 M flows takes 0.7 s a sl
 ## What stands in the way
 
 - **Slots' starts** leave about 0.5% of the worst pair rough, at gateways' links that are 45 to 80% loaded. Making those hot for 100 ms would add hops at the front's busiest time.
-- **Copies grow with the scale:** 2.4 M a second for each unit of Halyard's. To spare them, a light pair would need its chance of a drop with no packets to go by. That depends on [the gap](bugs/lead-drops-too-many-behind-a-cold-link.md) and on how evenly the background comes, so no count of the background's own drops bounds it.
+- **Copies grow with the scale:** about 3 M a second for each unit of Halyard's. To spare them, a light pair would need its chance of a drop with no packets to go by. That depends on [the gap](bugs/lead-drops-too-many-behind-a-cold-link.md) and on how evenly the background comes, so no count of the background's own drops bounds it.

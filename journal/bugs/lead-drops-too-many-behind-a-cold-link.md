@@ -15,6 +15,8 @@
 
 **Fix.** The cold links that a pair takes towards a bucket that may fill are **approaches**. A synthetic packet that follows them up to a hot bucket is copied where it joins them. Making those links hot would do too, but would copy all that crosses them. A drop behind a loaded cold link that is no approach is rough: the pair was not yet known, or the front had no room.
 
+That first fix was not enough. Where other traffic crossed the approaches and took a third of each, a flow lost 5.1% for 9.3%, and another 17.8% for 15.4%. That traffic gets between the packets, and the front lacked it. So on the way to an overloaded bucket, one with much other traffic is now hot (`find_mixers`). All 16 such rings then had the exact model's loss.
+
 The test also showed packets that were rough for no reason. A link is booked from when its packets leave their satellite's bucket, and a summary took that for a backlog of the link's own.
 
-**Tests.** `test_a_packet_keeps_the_gap_that_it_makes_on_its_way_to_a_full_queue` and `test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt`.
+**Tests.** `test_a_packet_keeps_the_gap_that_it_makes_on_its_way_to_a_full_queue`, `test_traffic_that_crosses_the_way_to_a_full_queue_closes_that_gap` and `test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt`.

@@ -129,6 +129,16 @@ def test_a_packet_keeps_the_gap_that_it_makes_on_its_way_to_a_full_queue(skein, 
     assert ahead.summary["real"]["rough"] == 0
 
 
+def test_traffic_that_crosses_the_way_to_a_full_queue_closes_that_gap(skein):
+    ring = Ring([3], [(0, 5, 1), (0, 1, 1), (1, 2, 1), (2, 3, 1)], [(0, 5)])
+    settings = ring_settings(ring, 130, real_mbps=25, size="300 B")
+    settings["isl"]["rate"] = "400 Mbit/s"
+    packets = [(sent, a, b, 500) for sent, a, b, _ in ring_packets(ring, 45, SPAN, seed=1)]
+    _, loss = figures(run(skein, settings, packets, {}), "e0")
+    assert loss > 5
+    assert figures(run(skein, settings, packets, listed(ring)), "e0")[1] == pytest.approx(loss, abs=1)
+
+
 def test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt(skein):
     _, settings, packets = behind_cold_links("satellite", "64 B")
     rows = run(skein, settings, packets, LEAD, expect=LATE).packets

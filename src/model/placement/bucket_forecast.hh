@@ -37,6 +37,7 @@ class BucketForecast {
   std::span<const Passage> passages() const { return passages_; }
   size_t samples() const { return samples_.size(); }
   double packets_per_s(uint32_t sample) const { return samples_[sample].packets_per_s; }
+  double bps(uint32_t sample) const { return offer_of_sample_[sample].bps; }
   double hops_per_s() const { return hops_per_s_; }  // Of all the flows.
   bool has_forks() const { return has_forks_; }
 

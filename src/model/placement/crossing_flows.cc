@@ -27,7 +27,7 @@ BucketMarks reached_from(Iterator first, Iterator last, size_t samples, BucketMa
 
 CrossingFlows::CrossingFlows(const Network& network, const BucketForecast& forecast,
                              const BucketMarks& buckets)
-    : satellites_(network.satellites()), forecast_(forecast) {
+    : satellites_(network.satellites()), forecast_(&forecast) {
   std::vector<uint8_t> crosses(forecast.samples());
   for (const auto& [sample, bucket, hop] : forecast.passages()) crosses[sample] |= buckets[bucket];
   for (const BucketForecast::Passage& passage : forecast.passages()) {
@@ -36,23 +36,35 @@ CrossingFlows::CrossingFlows(const Network& network, const BucketForecast& forec
 }
 
 BucketMarks CrossingFlows::after(BucketMarks sources, const BucketMarks& conduits) const {
-  return reached_from(passages_.begin(), passages_.end(), forecast_.samples(), std::move(sources), conduits);
+  return reached_from(passages_.begin(), passages_.end(), forecast_->samples(), std::move(sources), conduits);
 }
 
 BucketMarks CrossingFlows::before(BucketMarks sinks, const BucketMarks& conduits) const {
-  return reached_from(passages_.rbegin(), passages_.rend(), forecast_.samples(), std::move(sinks), conduits);
+  return reached_from(passages_.rbegin(), passages_.rend(), forecast_->samples(), std::move(sinks), conduits);
+}
+
+std::map<uint32_t, double> CrossingFlows::bps_on_the_way_to(uint32_t end) const {
+  std::map<uint32_t, double> bps;
+  std::vector<uint8_t> gets_there(forecast_->samples());
+  for (size_t at = passages_.size(); at-- > 0;) {
+    const auto [sample, bucket, hop] = passages_[at];
+    if (gets_there[sample] != 0) bps[bucket] += forecast_->bps(sample);
+    if (bucket == end) gets_there[sample] = 1;
+  }
+  return bps;
 }
 
 double CrossingFlows::hops_through(const BucketMarks& is_chosen, std::span<const uint8_t> approaches,
                                    bool to_ends) const {
-  to_ends |= forecast_.has_forks();
-  std::vector<uint32_t> counted(forecast_.samples());  // Each one's hops before this have been, or 0 if none.
-  std::vector<uint32_t> approached(forecast_.samples());  // Over so many links in a row.
+  to_ends |= forecast_->has_forks();
+  std::vector<uint32_t> counted(
+      forecast_->samples());  // Each one's hops before this have been, or 0 if none.
+  std::vector<uint32_t> approached(forecast_->samples());  // Over so many links in a row.
   double sum = 0;
   for (const auto& [sample, bucket, hop] : passages_) {
     if (is_chosen[bucket] != 0 || (to_ends && counted[sample] != 0)) {
       const uint32_t before = std::exchange(counted[sample], hop + 1);
-      sum += forecast_.packets_per_s(sample) * (before == 0 ? approached[sample] + 1 : hop + 1 - before);
+      sum += forecast_->packets_per_s(sample) * (before == 0 ? approached[sample] + 1 : hop + 1 - before);
     } else if (bucket >= satellites_) {
       approached[sample] = approaches[bucket - satellites_] != 0 ? approached[sample] + 1 : 0;
     }

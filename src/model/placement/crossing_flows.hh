@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,9 @@ class CrossingFlows {
   // The same, against the flows.
   BucketMarks before(BucketMarks sinks, const BucketMarks& conduits) const;
 
+  // For each bucket that flows pass on their way to that one, their rate.
+  std::map<uint32_t, double> bps_on_the_way_to(uint32_t end) const;
+
   // The hops that packets take in a second from the first chosen bucket on their way to the last. With
   // `to_ends`, or where routes fork, it is to the way's end. The `approaches`, by link, count if a packet
   // takes only those up to its first.
@@ -27,8 +31,8 @@ class CrossingFlows {
                       bool to_ends = false) const;
 
  private:
-  const uint32_t satellites_;
-  const BucketForecast& forecast_;
+  uint32_t satellites_;
+  const BucketForecast* forecast_;
   std::vector<BucketForecast::Passage> passages_;
 };
 

@@ -22,6 +22,8 @@ constexpr Nanos kLongestDrain = std::chrono::seconds{2};
 constexpr double kMostLoad = 0.95;
 // Pairs that can take no more of a bucket than this are light there.
 constexpr double kLightShare = 0.1;
+// See find_mixers(). Twice as much changed a pair's loss by 1.3 points, at a link that was offered 130%.
+constexpr double kMostMixing = 0.01;
 // Within this, the front is given even the buckets that it could do without.
 constexpr double kAmpleHops = kMostFrontHops / 4;
 
@@ -57,6 +59,8 @@ struct HotChooser::Needs {
   Marks is_light;    // On a pair's way, and the pairs take little of it.
   Marks was_hot;     // And still are.
   CrossingFlows flows;
+  std::vector<std::pair<uint32_t, uint32_t>>
+      mixers{};  // An overloaded bucket, and one that mixes its packets.
 };
 
 // With no synthetic traffic, a hot bucket costs nothing.
@@ -86,7 +90,8 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
   forecast_.update(*epoch.slot, epoch.start, epoch.end);
   carry_over(*epoch.slot);
 
-  const Needs needs = find_needs(epoch);
+  Needs needs = find_needs(epoch);
+  if (!is_all_hot_) find_mixers(epoch, needs);
   Choice choice = is_all_hot_ ? Choice{Marks(hot_until_.size(), 1), Marks(epoch.slot->links.size()), {}}
                               : fit_front(epoch, needs);
   HotBuckets chosen;
@@ -229,9 +234,34 @@ HotChooser::Marks HotChooser::find_ways_to(const Epoch& epoch, const Marks& ends
   return is_before;
 }
 
-// Adds the approaches, and the busy buckets through which the front would carry copies to a pair's hot one.
+// On the way to an overloaded bucket, other traffic gets between its packets. That closes a real packet's
+// gap, and changes how evenly they come. It counts by its load, by how much of the overloaded bucket's
+// traffic it meets, and by how long its packets take there.
+void HotChooser::find_mixers(const Epoch& epoch, Needs& needs) const {
+  const Marks leads_to_drops = find_ways_to(epoch, needs.may_drop);
+  for (uint32_t end = 0; end < leads_to_drops.size(); ++end) {
+    if (needs.may_drop[end] == 0) continue;
+    const double end_bps = offer_to(end).bps, end_rate_bps = limiter_of(epoch, end).rate_bps();
+    if (end_bps + needs.real_bps[end] < end_rate_bps) continue;
+    for (const auto& [bucket, shared_bps] : needs.flows.bps_on_the_way_to(end)) {
+      if (leads_to_drops[bucket] == 0) continue;
+      const double rate_bps = limiter_of(epoch, bucket).rate_bps();
+      const double other_load = (offer_to(bucket).bps - shared_bps) / rate_bps;
+      if (other_load * shared_bps / end_bps * std::min(end_rate_bps / rate_bps, 1.0) > kMostMixing)
+        needs.mixers.emplace_back(end, bucket);
+    }
+  }
+  Marks asked_about = either(either(needs.on_paths, needs.is_busy), needs.was_hot);
+  for (const auto& [end, bucket] : needs.mixers) asked_about[bucket] = 1;
+  if (!needs.mixers.empty()) needs.flows = CrossingFlows{network_, forecast_, asked_about};
+}
+
+// Adds the approaches, the mixers, and the busy buckets through which the front would carry copies to a
+// pair's hot one.
 HotChooser::Choice HotChooser::complete(const Epoch& epoch, const Needs& needs, Marks on_paths) const {
   const Marks leads_to_drops = find_ways_to(epoch, both(on_paths, needs.may_drop));
+  const Marks ends = on_paths;
+  for (const auto& [end, bucket] : needs.mixers) on_paths[bucket] |= ends[end];
   const Marks is_on_approach = both(leads_to_drops, needs.is_busy);
   const Marks is_copied_at = either(either(on_paths, needs.was_hot), is_on_approach);
   Marks is_passed = both(needs.flows.after(is_copied_at, needs.is_busy), needs.is_busy);

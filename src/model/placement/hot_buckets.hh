@@ -16,7 +16,7 @@ inline constexpr Nanos kNoticeableWait = std::chrono::microseconds{250};
 // The most synthetic hops in a second that are chosen for the front, unless every bucket is to be hot: about
 // half of one thread, or else that share of the background's. They follow from the scenario, so that a replay
 // on any machine chooses the same.
-inline constexpr double kMostFrontHops = 20e6, kMostFrontShare = 0.1;
+inline constexpr double kMostFrontHops = 20e6, kMostFrontShare = 0.125;
 
 // One epoch's. By satellite, and by link of the epoch's slot.
 struct HotBuckets {
@@ -66,6 +66,7 @@ class HotChooser {
   Marks find_busy(const Epoch& epoch) const;
   Needs find_needs(const Epoch& epoch) const;
   Marks find_ways_to(const Epoch& epoch, const Marks& ends) const;
+  void find_mixers(const Epoch& epoch, Needs& needs) const;
   Choice complete(const Epoch& epoch, const Needs& needs, Marks on_paths) const;
   Marks leave_to_summaries(const Epoch& epoch, const Needs& needs, double most_load) const;
   Choice shed_until_it_fits(const Epoch& epoch, const Needs& needs) const;
