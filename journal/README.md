@@ -90,6 +90,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A lead on several hosts](a-lead-on-hosts.md) | The feed in frames, lead with slack, holes after a loss, and noticing a killed process |
 | [A lead, and a front for the real packets](a-lead.md) | Ten kinds of front, what was built, its error and its cost |
 | [Choosing hot buckets](hot-buckets.md) | Seven rules, their errors and their cost, and three seeds against the exact model |
+| [A lead or a sample](lead-or-sample.md) | Their errors and costs, side by side |
 | [Why packets were rough](rough-packets.md) | The bound, named pairs and followed buckets; what the front must be given; real TCP |
 | [A front that keeps time](a-light-front.md) | Where its time went, and what each change gained |
 

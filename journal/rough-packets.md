@@ -53,7 +53,7 @@ These ran on one host, where slack parks nothing but rules out following. Mainsa
 
 Comparing single packets, and not means, then showed [a burst that the front never got](bugs/cold-uplinks-queue-never-reaches-the-front.md). Halyard's row is from before that fix.
 
-Those runs are also from before [other traffic on an approach counted](bugs/lead-drops-too-many-behind-a-cold-link.md). By forecast that took Halyard at 2.3 from 20 to 23 M hops a second, and from 6.7 to 7.4 M copies, so the bound is now an eighth.
+Those runs are also from before [other traffic on an approach counted](bugs/lead-drops-too-many-behind-a-cold-link.md). By forecast that took Halyard at 2.3 from 20 to 25 M hops a second, from 6.7 to 8.1 M copies, and from 6 to 15 ms of choosing an epoch, so the bound is now an eighth.
 
 ## What failed: summaries in place of copies
 
@@ -78,7 +78,24 @@ A quarter fewer copies would cost the verdict. It is now only the way in which t
 
 A finer forecast does not help either. Walking all 1.26 M flows takes 0.7 s a slot, and narrows a busy bucket's deviation only from 5.3 to 3.7% of its rate. The rest is bursts.
 
+## Real TCP
+
+`bench/lead_tcp.py`, with seeds 1 to 3 and a background of 70%. Cells are the mean Mbit/s and a ping's mean round trip in ms. The machine was overloaded, so nearly every run was `late`, with a lead or without. These are all the attempts of 12 s or more.
+
+| bottlenecks | TCP | no lead | a lead of 1 s |
+|---|---|---|---|
+| One | Reno | 27.1, 82.6; 25.4, 81.1 | 22.8, 79.4; 25.1, 80.7 |
+| | BBR | 55.3, 94.9; 55.5, 95.3 | 58.3, 94.2; 61.3, 94.3 |
+| Two, which the background follows | Reno | 33.7, 91.7; 31.9, 87.9 | 29.5, 88.1; 31.8, 89.7 |
+| | BBR | 94.2, 83.0; 94.4, 86.0 | 93.8, 83.3; 95.0, 84.5 |
+| Three, which it crosses | Reno | 28.6, 90.0 | 28.8, 90.4 |
+| | BBR | 36.7, 129.7 | 37.3, 128.8 |
+| Three, and half follows | Reno | 28.7, 90.8 | 28.6, 88.1 |
+| | BBR | 57.5, 118.2 | 60.9, 113.5 |
+
+Seeds differ by up to 7 Mbit/s for Reno and 10 for BBR, which is more than any gap between the two columns. The second attempts were also replayed through the exact model, and no transfer's mean wait or loss changed at all. So what differs is TCP's own timing, and not the front's answers. It should be run again on a quiet machine.
+
 ## What stands in the way
 
 - **Slots' starts** leave about 0.5% of the worst pair rough, at gateways' links that are 45 to 80% loaded. Making those hot for 100 ms would add hops at the front's busiest time.
-- **Copies grow with the scale:** about 3 M a second for each unit of Halyard's. To spare them, a light pair would need its chance of a drop with no packets to go by. That depends on [the gap](bugs/lead-drops-too-many-behind-a-cold-link.md) and on how evenly the background comes, so no count of the background's own drops bounds it.
+- **Copies grow with the scale:** about 3.5 M a second for each unit of Halyard's. To spare them, a light pair would need its chance of a drop with no packets to go by. That depends on [the gap](bugs/lead-drops-too-many-behind-a-cold-link.md) and on how evenly the background comes, so no count of the background's own drops bounds it.

@@ -15,7 +15,7 @@
 
 **Fix.** The cold links that a pair takes towards a bucket that may fill are **approaches**. A synthetic packet that follows them up to a hot bucket is copied where it joins them. Making those links hot would do too, but would copy all that crosses them. A drop behind a loaded cold link that is no approach is rough: the pair was not yet known, or the front had no room.
 
-That first fix was not enough. Where other traffic crossed the approaches and took a third of each, a flow lost 5.1% for 9.3%, and another 17.8% for 15.4%. That traffic gets between the packets, and the front lacked it. So on the way to an overloaded bucket, one with much other traffic is now hot (`find_mixers`). All 16 such rings then had the exact model's loss.
+That first fix was not enough. Where other traffic crossed the approaches and took a third of each, a flow lost 5.1% for 9.3%, and another 17.8% for 15.4%. That traffic gets between the packets, and the front lacked it. So on the way to an overloaded bucket, one with much other traffic is now hot (`find_mixers`). All 16 such rings then had the exact model's loss. Just under the rule's threshold, the worst of four was 0.8 points off.
 
 The test also showed packets that were rough for no reason. A link is booked from when its packets leave their satellite's bucket, and a summary took that for a backlog of the link's own.
 
