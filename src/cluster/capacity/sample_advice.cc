@@ -21,7 +21,7 @@ SampleWork::SampleWork(const Network& network, const Demand& demand, uint32_t sl
     : share_(share_for_sample(network, demand)) {
   // A hop of a flow that runs whole, with its share of choosing and following them, in plain hops. Most are
   // at full buckets, one after another: journal/whole-flows.md.
-  constexpr double kWholeHop = 2;
+  constexpr double kWholeHop = 4;
   constexpr double kMostRoutes = 5e8;
   const Scenario& scenario = network.scenario();
   TalkingPairs pairs = pairs_under_sample(scenario);
