@@ -32,6 +32,17 @@ Tallies for each worker would multiply a million rows by 32. So workers share th
 
 A lost host takes its tallies with it. Writing them each second would be a million rows a second, and would still leave its last packets without a row. The survivors' counts would look like loss, so the table then has no rows, and the `degraded` result says why.
 
+## A wrong guess: a sample and slack
+
+At first the table was written under both, with a sentence in the manual that the verdict bounds only the error of all packets together. An independent check by a model put a small demand beside a large, idle one. Both runs were `valid`:
+
+| | the small demand | in the exact model |
+|---|---|---|
+| Slack of 50 ms, and an event just after the demand's end | Lost 30%, with a p99 of 59.6 ms | Lost none; 38.8 ms |
+| A sample of 0.25, at a link that is 99.5% full | A mean of 45.0 ms, and a p99 of 58.6 | 41.6; 46.3 |
+
+So the table is now withheld under either. To give it again, the lumps' estimated errors and the displaced packets must be summed by row, and p99 needs a bound that neither has.
+
 ## Cost
 
 All on a 32-core guest whose load average was near 100, so the processor's time is given, and only large differences mean anything.
@@ -44,7 +55,7 @@ All on a 32-core guest whose load average was near 100, so the processor's time 
 | Processor seconds, of a later build | | 31.2; 30.8; 31.2; 28.3 | 38.1; 36.5; 40.1 |
 
 The digests are equal. The second row looked like a cost of 10%. But the first row's profiles agree to 0.7 points in every function, and the third row's means to 0.4%. Unused, the code is one test for each window and one for each drop.
-Recording costs about a fifth, which is why it is off without a matrix. The first meter took 29% of all samples, since it read each packet's identity and then its flow, one miss after the other. Copying the identities first, and keeping all of a flow's facts in 16 bytes, made that 17%.
+Recording costs about a fifth, which is why it is off without a matrix. The first meter took 29% of all samples, since it read each packet's identity and then its flow, one miss after the other. Copying the identities first, and keeping all of a flow's facts together, made that 17%.
 
 Gravity matrices of 10 Gbit/s over 1,584 satellites, for 10 s offline on 2 cores:
 
@@ -62,7 +73,7 @@ A run of 2 s with a million demands took 5.5 s from the command to its saved res
 
 | against | result |
 |---|---|
-| The plain model, for each demand's fates, least and mean delay | Equal, on 1 to 5 hosts, with moves, a sample and slack. p99 is within 0.4% |
+| The plain model, for each demand's fates, least and mean delay | Equal, on 1 to 5 hosts, with moves. p99 is within 0.4%. With a sample or slack, the totals are equal |
 | LEOCraft's medians of stretch | [315 of 319 within 0.5%](../bench/validation/README.md#leocrafts-stretch). The usual 0.11% is its radius of 6,378 km |
 | A linear program | [Never over it](../bench/validation/README.md#a-matrix-and-its-linear-program), and equal under a light load |
 

@@ -12,7 +12,6 @@ struct DemandRow {
   uint32_t from = 0, to = 0;  // In RunHeader::demand_ends.
   double rate_bps = 0;
   RunTime start{}, stop{};
-  bool is_sampled = false;
   DemandTally tally;
 };
 

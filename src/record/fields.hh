@@ -75,8 +75,8 @@ inline auto fields(RunHeader& r) {
 }
 inline auto fields(DemandRow& r) {
   DemandTally& t = r.tally;
-  return std::tie(r.entry, r.from, r.to, r.rate_bps, r.start, r.stop, r.is_sampled, t.delivered, t.queue_full,
-                  t.no_link, t.dropped_bytes, t.delivered_bytes, t.delay_us, t.delay_rest_ns, t.distance_m,
+  return std::tie(r.entry, r.from, r.to, r.rate_bps, r.start, r.stop, t.delivered, t.queue_full, t.no_link,
+                  t.dropped_bytes, t.delivered_bytes, t.delay_us, t.delay_rest_ns, t.distance_m,
                   t.least_delay, t.most_delay, t.bins);
 }
 inline auto fields(DemandRows& r) { return std::tie(r.first, r.rows); }

@@ -87,15 +87,18 @@ def test_a_scaled_result_runs_again_without_its_matrix(skein):
     assert demands(skein.run(result.folder / "scenario.toml", "--offline")) == demands(result)
 
 
-def test_a_sample_gives_the_whole_loads_rates_and_no_delay_that_lumps_spoil(skein):
-    settings = with_matrix(skein, duration="4 s", terminal={"queue": "1 s", "up_rate": "100 Mbit/s"})
-    whole, sampled = (demands(skein.run(settings, "--offline", "--sample", k))[0] for k in (1, 0.2))
-    assert int(sampled["offered"]) == pytest.approx(0.2 * int(whole["offered"]), rel=0.05)
-    for column in "delivered_bps", "mean_delay_ns":
-        assert int(sampled[column]) == pytest.approx(int(whole[column]), rel=0.05)
-    slow = ("--set", "terminal.up_rate=1Gbit/s", "--set", "terminal.down_rate=100Mbit/s", "--sample", 0.05)
-    rows = demands(skein.run(settings, "--offline", *slow))
-    assert int(rows[0]["delivered"]) > 0 and {row["mean_delay_ns"] + row["stretch"] for row in rows} == {""}
+@pytest.mark.parametrize("background", [{"sample": 0.2}, {"slack": "20 ms"}], ids=["sample", "slack"])
+def test_a_sample_or_slack_runs_the_matrix_but_gives_no_demands_figures(skein, background):
+    settings = with_matrix(skein, host_timeout="60 s", terminal={"queue": "1 s", "up_rate": "100 Mbit/s"})
+    whole = skein.run(settings, "--offline").summary["synthetic"]["offered"]
+    result = skein.run(settings | {"background": background}, "--offline", "--hosts", 2)
+    assert result.summary["synthetic"]["offered"] == pytest.approx(
+        background.get("sample", 1) * whole, rel=0.05
+    )
+    assert not (result.folder / "demands.csv").exists()
+    assert any("no demands.csv" in each for each in result.summary["warnings"])
+    asked = skein.write(settings | {"background": background, "record": {"demands": True}})
+    assert "record.demands = false" in skein("run", asked, "--offline", expect=BAD_INPUT).stderr
 
 
 def test_without_a_matrix_it_is_recorded_only_if_asked_for_and_changes_no_answer(skein):

@@ -51,7 +51,8 @@ def test_if_every_flow_runs_whole_each_real_packet_ends_as_with_no_sample(skein)
 def test_the_demands_figures_are_refused_beside_flows_that_run_whole(skein):
     settings = skein.write(tandem(("g0", "g5", 500), record={"demands": True}, **SAMPLE))
     assert "record.demands = false" in skein("check", settings, expect=BAD_INPUT).stderr
-    skein("run", settings, "--offline")
+    skein("run", settings, "--offline", expect=BAD_INPUT)
+    skein("run", settings, "--offline", "--set", "record.demands=false")
 
 
 def test_flows_that_miss_the_pairs_stay_sampled_and_whole_ones_are_thinned_past_them(skein):

@@ -99,7 +99,7 @@ double cell_bytes(const FlowTotals& flows, const Scenario& scenario, size_t host
 
 // A matrix's rows as they are read, and the tallies for demands.csv. Few fill more than an octave of delays.
 double demand_bytes(const Scenario& scenario, const Demand& demand, Nanos duration) {
-  constexpr double kRowBytes = 100, kTallyBytes = 150, kUsualBins = 128, kBinBytes = 12, kRowOfFlowBytes = 20;
+  constexpr double kRowBytes = 100, kTallyBytes = 150, kUsualBins = 128, kBinBytes = 12, kRowOfFlowBytes = 16;
   const double rows = scenario.demands,
                bins = std::min(kUsualBins * rows, demand.packets_per_s() * to_seconds(duration));
   if (!scenario.record_demands) return kRowBytes * rows;

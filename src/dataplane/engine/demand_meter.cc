@@ -30,7 +30,6 @@ uint32_t great_circle_of(const Network& network, const Flow& flow) {
 
 DemandStore::DemandStore(const Network& network, const Demand& demand, unsigned workers)
     : demand_(demand),
-      slack_(network.scenario().background.slack),
       rows_(network.scenario().demands),
       copies_(copies_of_tallies(rows_, workers)),
       tallies_(size_t{rows_} * copies_) {
@@ -41,7 +40,7 @@ DemandStore::DemandStore(const Network& network, const Demand& demand, unsigned 
     const Flow flow = demand.flow(number);
     of_flow_.push_back(
         {number < rows.size() ? rows[number] : network.scenario().traffic[flow.entry].first_demand,
-         great_circle_of(network, flow), demand.sizing_of(number), flow.entry});
+         great_circle_of(network, flow), demand.sizing_of(number)});
   }
 }
 
@@ -84,9 +83,9 @@ void DemandMeter::hand_in() {
     const DemandStore::OfFlow& flow = flows[packet.flow];
     const uint32_t tally = first_tally_ + flow.row;
     Counted& counted = by_lock_[tally % by_lock_.size()].emplace_back();
-    counted.delay = arrival - packet.born - store_.slack_ * packet.parkings();
+    counted.delay = arrival - packet.born;
     counted.tally = tally;
-    counted.bytes = lump_bytes(demand.packet_bytes(packet, flow.sizing), demand.weights()[flow.entry]);
+    counted.bytes = demand.packet_bytes(packet, flow.sizing);
     counted.great_circle_m = flow.great_circle_m;
     counted.fate = fate;
   }

@@ -28,14 +28,13 @@ class DemandStore {
 
   struct OfFlow {
     uint32_t row = 0, great_circle_m = 0;
-    uint32_t sizing = 0, entry = 0;  // Copies, so that a packet costs one cache miss.
+    uint32_t sizing = 0;  // A copy, so that a packet costs one cache miss.
   };
   struct alignas(64) Lock {
     std::mutex mutex;
   };
 
   const Demand& demand_;
-  const Nanos slack_;
   const uint32_t rows_, copies_;
   std::vector<OfFlow> of_flow_;       // For every open-loop flow's number.
   std::vector<DemandTally> tallies_;  // Each is under the lock that has its position's remainder.

@@ -10,7 +10,7 @@ namespace skein {
 // What has become of some of a demand's packets. Tallies add up to the same in any order.
 struct DemandTally {
   uint64_t delivered = 0, queue_full = 0, no_link = 0;
-  uint64_t dropped_bytes = 0, delivered_bytes = 0;  // Under a sample, those of the whole load.
+  uint64_t dropped_bytes = 0, delivered_bytes = 0;
   // The rest are over the delivered packets. A sum of whole nanoseconds could wrap within hours.
   uint64_t delay_us = 0, delay_rest_ns = 0, distance_m = 0;
   Nanos least_delay = Nanos::max(), most_delay{0};

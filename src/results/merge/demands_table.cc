@@ -36,8 +36,7 @@ std::vector<const Traffic*> entries_with_demands(const Scenario& scenario) {
   return entries;
 }
 
-void append_demand(std::string& text, const DemandRow& row, std::span<const std::string> ends, RunTime end,
-                   bool lumps_spoil_delay) {
+void append_demand(std::string& text, const DemandRow& row, std::span<const std::string> ends, RunTime end) {
   const DemandTally& tally = row.tally;
   const RunTime stop = std::max(row.start, std::min(row.stop, end));
   const auto bps = [&](uint64_t bytes) -> std::optional<int64_t> {
@@ -48,7 +47,7 @@ void append_demand(std::string& text, const DemandRow& row, std::span<const std:
   std::optional<uint64_t> distance_m;
   std::string stretch;
   if (tally.distance_m > 0) distance_m = tally.distance_m / tally.delivered;
-  if (tally.delivered > 0 && !(row.is_sampled && lumps_spoil_delay)) {
+  if (tally.delivered > 0) {
     least = tally.least_delay;
     mean = tally.mean_delay();
     p99 = tally.delay_p99();
@@ -78,12 +77,6 @@ std::vector<std::string> describe_demands(const Scenario& scenario) {
 void record_demands(const Scenario& scenario, std::vector<DemandTally> tallies,
                     const std::function<void(std::span<const Record>)>& append) {
   constexpr size_t kRecordsAtOnce = 32;
-  std::vector<bool> is_sampled(tallies.size());
-  for (const Traffic& traffic : scenario.traffic) {
-    if (!traffic.can_be_sampled || scenario.background.sample == 1) continue;
-    if (!traffic.matrix) is_sampled[traffic.first_demand] = true;
-    for (const uint32_t row : traffic.rows) is_sampled[traffic.first_demand + row] = true;
-  }
   std::vector<Record> records;
   uint32_t number = 0, first_end = 0;
   const auto add = [&](uint32_t entry, const DemandMatrix::Row& row) {
@@ -93,7 +86,7 @@ void record_demands(const Scenario& scenario, std::vector<DemandTally> tallies,
     }
     std::get<DemandRows>(records.back())
         .rows.push_back({entry, first_end + row.from, first_end + row.to, row.rate_bps, row.start, row.stop,
-                         is_sampled[number], std::move(tallies[number])});
+                         std::move(tallies[number])});
     ++number;
   };
   for (const Traffic* const traffic : entries_with_demands(scenario)) {
@@ -135,7 +128,6 @@ void write_demands(const RunHeader& header, std::span<const Part> parts, const S
   // The background was a lead further on when the run was stopped.
   const RunTime end =
       std::min(RunTime{header.duration}, summary.stop ? summary.stop->time + header.background.lead : kNever);
-  const bool lumps_spoil_delay = header.background.withheld != Background::Withheld{};
   const auto format = [&](std::vector<Written<DemandRows>> shares) {
     std::string text;
     for (auto share = shares.begin(); share != shares.end();) {
@@ -143,7 +135,7 @@ void write_demands(const RunHeader& header, std::span<const Part> parts, const S
       for (++share; share != shares.end() && share->record.first == sum.first; ++share) {
         for (size_t at = 0; at < sum.rows.size(); ++at) sum.rows[at].tally += share->record.rows.at(at).tally;
       }
-      for (const DemandRow& row : sum.rows) append_demand(text, row, ends, end, lumps_spoil_delay);
+      for (const DemandRow& row : sum.rows) append_demand(text, row, ends, end);
     }
     return text;
   };

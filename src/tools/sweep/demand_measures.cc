@@ -32,7 +32,7 @@ class LargestDemands {
   std::multimap<int64_t, Item, std::greater<>> kept;
 };
 
-// Under a sample, rows' packets may stand for different numbers. So each counts by its bits.
+// Each row counts by its bits.
 struct DemandSums {
   size_t rows = 0;
   double start_ns = INFINITY, stop_ns = 0, offered_bits = 0, lost_bits = 0, delivered_bits = 0;

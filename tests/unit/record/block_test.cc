@@ -71,7 +71,6 @@ std::vector<Record> one_of_each_kind() {
                    5.5,
                    run_time(6),
                    run_time(7),
-                   true,
                    {8, 9, 10, 11, 12, 13, 14, 15, Nanos{16}, Nanos{17}, {18, 19}}}}}};
 }
 

@@ -297,7 +297,7 @@ class Model {
     totals_.synthetic.queue_full += fate == Fate::kQueueFull ? 1 : 0;
     totals_.synthetic.no_link += fate == Fate::kNoLink ? 1 : 0;
     if (network_.scenario().record_demands)
-      flow_ends_.push_back({event.packet.flow, fate, event.time - event.packet.born - event.parked});
+      flow_ends_.push_back({event.packet.flow, fate, event.time - event.packet.born});
     totals_.synthetic_hops += event.hops;
     totals_.synthetic_digest += digest_term(event.packet, fate, event.time);
   }
