@@ -64,19 +64,20 @@ Slots of 64 kB would have made the ring 40 times as large, and a ring of variabl
 
 ## After
 
-On two 32-core Zen 3 guests that ran nothing else. They are slower than the Zen 5, which could not be had quiet and whole. [The manual](../docs/performance.md#real-packets) has the table of TCP, QUIC and small datagrams, from the second.
+On three 32-core Zen 3 guests that ran nothing else. They are slower than the Zen 5, which could not be had quiet and whole. [The manual](../docs/performance.md#real-packets) has the table of TCP, QUIC and small datagrams, from the second.
 
 | downloads, with `--cores 0-15` | thousand packets/s | thread µs | late, % | stolen from skein's cores, s |
 |---|---|---|---|---|
 | 45, for 30 s | 674 | 9.6 | 0.81 | 2.1 |
 | 60, seeds 1 to 3 | 895, 880, 909 | 9.5, 9.2, 8.6 | 0.16, 0.82, **0.023** | 4.5, 2.6, 1.1 |
 | 76, seeds 11 to 13 | 1,130, 1,152, 1,125 | 9.4, 9.4, 8.9 | 2.8, 2.3, **0.064** | 14, 15, 2.2 |
+| 76, seeds 21 to 23 | 1,126, 1,131, 1,135 | 9.1, 9.1, 8.7 | 0.47, 0.39, **0.064** | 5.4, 5.8, 2.6 |
 | Release 0.5.1: 76 and 48, for 6 s | 1,147 and 798 | 12 and 13 | 34 and 0.093, both `late` | 0.1 |
 
 An earlier try of 112 downloads met a Zen 3 guest that lost up to 67 s in a run of 5. Its best two runs carried 820,000 and 910,000 packets a second with about half late, and nearly all of those had come late to their transmitter.
 
 **The demo** was `valid` in 18 runs of 18, with 0 to 22 real packets late, of the 38 allowed. Release 0.5.1 beside it was `valid` in 4 of 6, with 13 to 54. At most 40 ms was stolen from any.
-[On the other guest](cores-that-halt.md), eight runs that lost 10 to 70 ms were six times `valid` and twice `usable`, and eight that lost 180 ms or more were all `late`.
+[On the first guest](cores-that-halt.md), eight runs that lost 10 to 70 ms were six times `valid` and twice `usable`, and eight that lost 180 ms or more were all `late`.
 
 **TCP's throughput and round trips.** Eight downloads ran for 8 s with each seed, twice. Root had four cores, and so a tick and uncut sends. An ordinary user had 12, and so no uncut sends, and a tick only at times.
 
@@ -93,7 +94,7 @@ Reno's rate goes by random loss, so three seeds cannot show a change of under a 
 - **1.5 million was not shown.** Half of a Zen 5 guest carried half of it for 30 s, in one run. A whole one may, but each of the eight receivers would be about 70% busy, and they fill first.
 - **A packet takes 6 to 9 µs, not 5.** Sends are 2.5 of them, and half of the sends are acknowledgements, which cannot be joined. The rest is flat.
 - **Eight flows of small datagrams on four cores are `late`,** with 6 to 11%. The four cores were 95% busy.
-- **With 200 slow endpoints nothing was gained,** since their segments are too far apart to be joined. More packets were late than in 0.5.1, in one run each: 0.003 to 0.45% against 0.007% or less. That was not looked into.
+- **With 200 slow endpoints nothing was gained,** since their segments are too far apart to be joined. More packets were late than in 0.5.1, in one run each: 0.003 to 0.45% against 0.007% or less. Six more runs of TCP as root, alone on the guest, were all `valid`, with 0.002 to 0.03%.
 - **A `late` demo still mostly blames its applications,** even where the hypervisor has taken 0.5 s.
 
 ## The application that failed
