@@ -280,6 +280,7 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Independent checks on the way to 0.5.1](checks-of-0.5.1.md)
 - [An independent check of the sample, the lead and slack](check-of-the-background.md)
 - [A second check of the background, the edge and sweeps](second-check-of-the-background.md)
+- [A third check of the background, matrices, the edge and repair](third-check-of-the-background.md)
 - [Copies by disk](copies-by-disk.md)
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes-of-0.5.1.md)
 - [Following the cluster file](following-the-cluster-file.md)
