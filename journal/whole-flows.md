@@ -79,16 +79,17 @@ So a whole hop costs about five plain ones, and `check` counts four, since part 
 
 ## Halyard in real time
 
-It no longer fits four cores, and `check` says so: its dearest slot is 1.4 times too much for two workers. It advises 0.024 from five cores on. **That has not been shown.** Every attempt was on a machine with 80 to 220 other runnable threads, and every one was `late`.
+It no longer fits four cores, and `check` says so: its dearest slot is 1.4 times too much for two workers. It advises 0.024 from five cores on. **That has not been shown.** Every attempt was on a machine with 75 to 220 other runnable threads, and every one was `late`.
 
 | cores, sample | late real packets | blamed |
 |---|---|---|
 | 4, at 0.04, 0.03 and 0.024 | 81, 67 and 93% | The workers |
 | 6, at 0.04 | 42% | Link state |
-| 8, at 0.05, twice | 67 and 36% | Link state |
-| 8, at 0.05 with no pairs, beside the last | 3.9% | Link state |
+| 8, at 0.05, three times | 67, 36 and 24% | Link state |
+| 8, at 0.05 with no pairs, beside the second | 3.9% | Link state |
 
-In the last two the builder of link state was runnable, but had 26% and 9% of a core. Choosing trebles its work, and is not shared among its threads. `check` does not count that.
+In those two the builder of link state was runnable, but had 26% and 9% of a core. Choosing trebles its work, and is not shared among its threads. `check` does not count that.
+`replay --exact` of the third, with its real calls and download, agreed for all 42 pairs.
 
 ## What is left
 
