@@ -25,6 +25,8 @@ The first two rows are the slice's gain alone, and the last two that of sending 
 
 The price is that `cluster up` no longer vouches for the inside of every file of a large store. A host that is never idle checks nothing, and one that restarts often never reaches its oldest files. A hand-over still reads everything, since a host is about to go.
 
+A second reader, also a model, found that too weak: a disk that came back with most of its files damaged would count as a copy for days. So any damage now has the whole store read, and `cluster up --verify` asks for that. Only damage that spares the newest 16 MiB waits for the slow pass.
+
 Reading everything had a second job: it synced the folders of objects whose writer had died just after the rename. That is now a step of its own.
 
 ### Sending once
@@ -79,6 +81,7 @@ Each rule was taken out in turn, and the `sweeps` world played.
 | Asking again after an outage | 5 of 80 |
 | Reading everything before a hand-over | 13 of 40 |
 | The slow check | 5 of 40 |
+| Sending once | 0 of 40, in three forms of the story. We did not find why. A system test counts the bytes |
 | A run ending a round | 0 of 40. Its rounds are too short to meet one |
 
 At first the world caught neither kind of damage. Its oldest run was launched before any host listened, so the file to be damaged did not exist. Only taking the rules out showed that.

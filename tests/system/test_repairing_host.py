@@ -66,3 +66,18 @@ def test_up_makes_no_host_in_a_run_read_its_store(skein, machines):
     before = bytes_read(lab.hosts["h0"])
     skein("cluster", "up", lab.file)
     assert bytes_read(lab.hosts["h0"]) - before < size / 2
+
+
+def test_verify_finds_damage_that_lies_deep_in_a_store(skein, machines):
+    lab = machines(2)
+    lab.start()
+    save_a_video(skein, lab, 40_000_000)
+    copy = max(lab.disks["h0"].folder.glob("store/runs/*/files-*"), key=lambda path: path.stat().st_size)
+    sound = copy.read_bytes()
+    copy.chmod(0o600)
+    with copy.open("r+b") as file:
+        file.seek(39_000_000)
+        file.write(bytes([sound[39_000_000] ^ 1]))
+    skein("cluster", "up", "--verify", lab.file)
+    is_mended = copy.read_bytes() == sound
+    assert is_mended

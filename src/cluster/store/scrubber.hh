@@ -11,10 +11,12 @@
 namespace skein {
 
 // Reads a store's objects through, the newest first and a slice at a time, so that the store learns of damage
-// before anyone needs them. For one thread at a time.
+// before anyone needs them. Damage seldom comes alone, so any that a read has found starts a quick pass. For
+// one thread at a time.
 class Scrubber {
  public:
   static constexpr uint64_t kSliceBytes = 16 << 20;
+  static constexpr uint64_t kSlicesInAHurry = 64;
   // What it costs to open an object, in bytes read.
   static constexpr uint64_t kBytesPerObject = 64 << 10;
   static constexpr Nanos kBetweenSlices = std::chrono::seconds{4}, kBetweenPasses = std::chrono::hours{24};
@@ -23,7 +25,8 @@ class Scrubber {
   Scrubber(Store& store, Scheduler& scheduler, uint64_t slice_bytes, std::function<bool()> must_stop)
       : store_(store), scheduler_(scheduler), slice_bytes_(slice_bytes), must_stop_(std::move(must_stop)) {}
 
-  // Reads a slice if one is due, or `at_once`. Between passes that is the newest objects again.
+  // Reads a slice if one is due, or `at_once`. Between passes that is the newest objects again. A quick pass
+  // is read to its end `at_once`.
   void step(bool at_once);
 
  private:
@@ -34,13 +37,16 @@ class Scrubber {
 
   Pass new_pass();
   // Returns whether the pass is over.
-  bool read_slice(Pass& pass);
+  bool read(Pass& pass, uint64_t bytes);
+  void read_on(uint64_t bytes);
 
   Store& store_;
   Scheduler& scheduler_;
   const uint64_t slice_bytes_;
   const std::function<bool()> must_stop_;
   std::optional<Pass> pass_;
+  bool is_in_a_hurry_ = false;
+  unsigned damage_seen_ = 0;
   Nanos next_slice_ = Nanos::min(), next_pass_ = Nanos::min();
 };
 

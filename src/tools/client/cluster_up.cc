@@ -140,7 +140,7 @@ HostSpec parse_host(const std::string& text, size_t position) {
           .data = name};
 }
 
-UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
+UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell, bool verifies) {
   const Cluster& cluster = directory.cluster();
   const HostCensus census(directory);
   for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
@@ -151,7 +151,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const auto add = [&](std::vector<std::string> lines) {
     std::ranges::move(lines, std::back_inserter(trouble));
   };
-  add(trouble_from_each(directory, AskRepair{followed.is_handed_over}));
+  add(trouble_from_each(directory, AskRepair{followed.is_handed_over, verifies}));
 
   const std::vector<Reply> replies = directory.survey();
   try {

@@ -91,7 +91,8 @@ class SweepWorld {
       lab_.drives[host].before_rename = [this, host, is_in_run](const std::string& path) {
         if (!is_watching_ || !is_old_scenario(path)) return;
         simulation_.count("old objects copied");
-        simulation_.require(!lab_.drives[host].keeps(path), path + ": it was sent to one host twice");
+        simulation_.require(std::ranges::count(lab_.drives[host].files_under("runs"), path) == 0,
+                            path + ": it was sent to one host twice");
         simulation_.require(mix_ != Mix::kHostGone || !is_in_run(),
                             path + ": it was sent to a host in a run");
       };
@@ -241,6 +242,8 @@ class SweepWorld {
     lose_disk(emptied);
     lab_.drives[emptied].slow_syncs_by(50ms);
     for (size_t host = 0; host < lab_.hosts(); ++host) start_host(lab_, host);
+    while (!host_at(emptied) && client_.is_alive()) client_.sleep(10ms);
+    on_each_host(lab_.hosts(), [](LabHost& host) { host.repair(false); });
     client_.sleep(2min);
     checker_.require_three_copies(simulation_.now());
   }

@@ -75,13 +75,27 @@ TEST_F(Scrubbing, ReadsNothingInARun) {
 TEST_F(Scrubbing, BetweenPassesItReadsOneSliceWhenAsked) {
   ASSERT_EQ(slices_to_find_damage(), 0);
   damage("1-old", 0.95);
-  damage("2-new", 0.05);
-  EXPECT_EQ(slices_to_find_damage(), 0);
   scrubber.step(true);
-  EXPECT_EQ(store.damage_count(), 1);
+  EXPECT_EQ(store.damage_count(), 0);
   EXPECT_EQ(slices_to_find_damage(), 0);
   clock.sleep(Scrubber::kBetweenPasses);
-  EXPECT_EQ(slices_to_find_damage(), 2);
+  EXPECT_EQ(slices_to_find_damage(), 4);
+}
+
+TEST_F(Scrubbing, DamageInOneSliceHasEverythingRead) {
+  ASSERT_EQ(slices_to_find_damage(), 0);
+  damage("1-old", 0.95);
+  damage("2-new", 0.05);
+  scrubber.step(true);
+  EXPECT_EQ(store.damage_count(), 2);
+}
+
+TEST_F(Scrubbing, SoDoesDamageThatAnotherReaderHasFound) {
+  ASSERT_EQ(slices_to_find_damage(), 0);
+  damage("1-old", 0.95);
+  damage("2-new", 0.95);
+  ASSERT_FALSE(store.verify({"2-new", "part"}));
+  EXPECT_EQ(slices_to_find_damage(), 1);
 }
 
 }  // namespace
