@@ -85,3 +85,23 @@ Each rule was taken out in turn, and the `sweeps` world played.
 | A run ending a round | 0 of 40. Its rounds are too short to meet one |
 
 At first the world caught neither kind of damage. Its oldest run was launched before any host listened, so the file to be damaged did not exist. Only taking the rules out showed that.
+
+## The closing check
+
+`tests/system/sweep_under_faults.py` makes a sweep on eight hosts in namespaces, and again with a wipe, kill, cut or restart every 20 s. A killed or cut host is away for 10 s. The time that this explains is the calm sweep's, scaled by the number of tries, plus one idle group while a host is away. The target is 1.3 times that.
+
+| group | runs | cores | calm | with faults | faults | tries | over explained |
+|---|---|---|---|---|---|---|---|
+| 1 | 100 of 4 s | crowded; a real disk | 95 s | 157 s | 6 | 101 | **1.56** |
+| 1 | 100 of 4 s | two, crowded | 102 s | 139 s | 5 | 102 | 1.30 |
+| 2 | 100, offline | crowded | 43 s | 48 s | 2 | 101 | 1.05 |
+| 4 | 100, offline | crowded | 117 s | 171 s | 9 | 104 | 1.20 |
+| 1 | 100 of 3 s | 16, set aside | 55 s | 60 s | 3 | 103 | 1.02 |
+| 2 | 48 of 2 s | 16, set aside | 59 s | 71 s | 4 | 48 | 1.10 |
+| 4 | 16 of 2 s | 16, set aside | 42 s | 65 s | 3 | 18 | 1.13 |
+
+All but the first kept their stores in memory. The machine's load was 100 to 280 on 32 cores, and changed between the two sweeps of a row. In the first four rows every run counted with its digest, and every result fetched whole. The last three were only timed, and had to fit 75 s a sweep.
+
+Four more attempts gave no figure. Without a tolerance, every run was `late`. Two in real time on groups of two and four were stopped, since their hosts poll and starved other work. One of 24 runs on groups of four passed the 75 s.
+
+So the target is met where it could be measured, but not yet by the whole script on a quiet machine with real disks. What stands in the way there is probably the first row's: an emptied host took 40 s to fetch some 200 small objects from a busy disk. Each has a handshake and three syncs, one after another. Fetching several at once is the next step.
