@@ -77,7 +77,8 @@ struct Engine::Parts {
                   .spare_cores = spare_cores(given),
                   .keeps_time = !given.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
-                  .shares_cores = setup.threads.keeps_time && setup.threads.own_cores.empty(),
+                  .shares_cores = (setup.threads.keeps_time && setup.threads.own_cores.empty()) ||
+                                  setup.threads.uses_builders_core,
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .moves = setup.placement.moves,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
