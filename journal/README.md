@@ -93,6 +93,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A lead or a sample](lead-or-sample.md) | Their errors and costs, side by side |
 | [Why packets were rough](rough-packets.md) | The bound, named pairs and followed buckets; what the front must be given; real TCP |
 | [A front that keeps time](a-light-front.md) | Where its time went, and what each change gained |
+| [A front with room](a-front-with-room.md) | What a slot's start really cost, several slabs, and whose cores they take |
 
 ## Endpoints and applications
 
