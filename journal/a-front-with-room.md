@@ -15,7 +15,7 @@ A mean profile had hidden the cause, so the worker was patched to read the cycle
 
 The earlier guess was that a slot's start has more hops, on routes that no cache holds. That was the least of three causes. The front was already 5 ms behind **before** the slot started, with fewer hops than usual.
 
-1. A full link's queue is 20 ms long. So in a slot's last 20 ms every packet there leaves in the next slot, and took the careful hop. The background has the same hops, but they are 2% of its own and nearly half of the front's.
+1. A full link's queue is 20 ms long. So in a slot's last 20 ms every packet there leaves in the next slot, and took the careful hop. The background has the same hops, but they are under 1% of its own, and a third of the front's.
 2. When a full antenna turns away, 10,000 packets look up their routes again in the same nanosecond. They tie, and the sort compared them through their buffers.
 3. Each of those then walked its new route to find its budget, at 350 ns.
 
@@ -34,9 +34,9 @@ Rows of one cell were timed together. The machine was shared, and like runs diff
 | A queue that comes at a slot's first instant gets its budgets a hop later, when its link has spread it out | Not timed alone. It moves 1.2 ms of walking out of the first window |
 | A window's real packets go to the edge together, and a first hop fetches a packet's second cache line | With the record above, 1.6 µs a real packet became 0.9 to 1.1, copies included |
 | The next page's heads are fetched ahead | They had been 43% of taking copies in |
-| A slot's links are set up over 50 ms, and not 20 | On Mainsail the last 20 ms had cost 300 µs of each ms more than usual, and now cost 50 |
+| A slot's links are set up over 50 ms, and not 20 | On Mainsail the last 20 ms had cost 350 µs of each ms more than usual. Offline they now cost 50 more, and on Zen 3 in real time 200 |
 | Four slabs, on as many threads as their work needs | See below |
-| The background has a worker on the builder's core, which Halyard's builder had used for a sixth. Each yields to the other | On 14 cores, overloaded: 0.79 of real time against 0.63, twice each |
+| The background has a worker on the builder's core, which Halyard's builder had used for a sixth. Each yields to the other | On 14 cores at scale 2.6, and before the builder yielded, the lead fell by 0.21 and 0.28 s a second, against 0.39 and 0.41 |
 
 ### Four slabs
 
@@ -45,7 +45,7 @@ The cut is fixed for the run: sixteen ranges of satellites, dealt out in turn. S
 Three things had depended on there being one slab, or on timing.
 
 - **Pairs were metered at their first router,** which changes slab. Now slabs only list packets, and a task of the background's meters them in order. That task also reports the front's progress. The front had done so only if it got a lock, and tried again only at its next page.
-- **A packet with no route raised its satellite's cold backlog,** in whichever slab ended it. One random world of 32 showed that.
+- **A packet with no route raised its satellite's cold backlog,** in whichever slab ended it. The tests' random worlds showed that.
 - **A summary of an uplink took effect at the satellites' time,** though gateways trail by how fast the edge runs. So a replay could differ. It was found by reading. Eleven real-time runs that were made to show it did not, and a scripted edge that advances by 20 µs does every time.
 
 ### Whose cores
