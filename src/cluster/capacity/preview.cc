@@ -331,7 +331,7 @@ void Preview::judge_again() {
   }
   needs = estimate_needs(network, demand, placement, found, slowed);
   fit = judge_fit(found, rooms, needs);
-  // With more headroom, the benchmarks did better without one: journal/a-light-front.md.
+  // With more headroom, the benchmarks kept time without one: journal/a-front-with-room.md.
   constexpr double kEasyHeadroom = 1.3;
   const Scenario& scenario = network.scenario();
   fit.advises_lead = fit.headroom >= 1 && !rooms.front().offline && !scenario.apps.empty() &&

@@ -177,11 +177,10 @@ class Inquiry {
   static constexpr uint64_t kRealCost = 30;
   bool is_mostly_real() const { return kRealCost * totals_.real.offered > totals_.synthetic.offered; }
 
-  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its front takes cores from
-  // them, and the more so with more real packets: journal/a-light-front.md.
+  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its front and its feed take
+  // about a fifth of the cores: journal/a-front-with-room.md.
   bool lead_would_help(Cause cause, const HostFacts& host) const {
-    constexpr double kMostLoad = 0.8, kMostRealPerS = 100e3;
-    if (static_cast<double>(totals_.real.offered) > kMostRealPerS * to_seconds(host.waits.span)) return false;
+    constexpr double kMostLoad = 0.8;
     return header_.allows_lead && !header_.background.has_lead() && totals_.real.offered > 0 &&
            !is_mostly_real() && host.waits.mean_load < kMostLoad &&
            (cause == Cause::kLoad || cause == Cause::kStalls || cause == Cause::kHypervisor);
