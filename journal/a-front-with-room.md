@@ -61,3 +61,41 @@ The front's further threads sleep on the background's last cores. They wake for 
 
 With 1.25 slabs a thread in the background, as offline, hops were no cheaper and threads were idle for longer. It has two.
 
+## In real time
+
+By `bench/real_time_lead.py`, with `--cores 0-15` and a lead of 1 s, on guests with 32 Zen 3 cores. These are all the runs on such guests. "Stop" is every worker stopped for 200 ms. "Stolen" is what the hypervisor took from all cores in that run. The first three guests had the patch that counts cycles.
+
+| guest | run | stolen, s | verdict | late real packets | least lead left |
+|---|---|---|---|---|---|
+| First: helpers at 55%, and 1.25 slabs a thread. Offline it carried 2.15 | The floor: Halyard at 0.01, no lead | 2 | `valid` | 0.019% | |
+| | Halyard at 2.3, and at 2.0 with a stop | 75, 68 | `late` | 74%, 66% | Used up |
+| | Mainsail at 0.1, and at 0.05 | 89, 20 | `late` | 59%, 9.8% | Used up, 763 ms |
+| | Mainsail's floor: 0.005, no lead | 8 | `late` | 1.7% | |
+| Second: the edge first. Offline it carried 2.87 | The floor | 0.1 | `valid` | 0.002% | |
+| | Halyard at 1.6, 10 s, no lead | 0 | `valid` | 0 | |
+| | **Halyard at 1.8, 20 s, with a stop** | 0.1 | **`valid`** | 0.014%, none near the stop | 604 ms |
+| | Halyard at 2.3 | 0.3 | `late` | 44% | Used up |
+| | Mainsail at 0.1, and at 0.05 | 0.3, 0.1 | `late` | 42%, 28% | Used up, 952 ms |
+| | Mainsail's floor | 0 | `usable` | 0.019% | |
+| Third: every change | The floor | 7 | `late` | 0.73% | |
+| | Halyard at 2.0 with a stop, and with no lead | 10, 10 | `late` | 76%, 21% | Used up |
+| | Halyard at 2.15 | 0.2 | `late` | 30% | Used up |
+| | Mainsail at 0.05, 20 s, and 12 s with no lead | 5, 9 | `late` | 0.14%, 0.67% | 678 ms |
+| | Mainsail at 0.075, and with no lead | 25, 4 | `late` | 49%, 0.42% | Used up |
+
+On the shared Zen 5 guest, with 14 cores, 20 s of Halyard were `valid` at 1.6 with a stop, and at 1.9.
+
+In the `valid` run at 1.8, the front's windows ran within 0.41 ms of their start in 99 of 100 milliseconds, and within 0.83 in 999 of 1,000. On Mainsail at 0.05 those were 0.42 and 0.75, and the worst was 1.7.
+
+## What stands in the way
+
+The aims were Halyard at 2.3 and Mainsail at 0.1. **Both are missed.** The front is no longer the cause on one host. Every failure above but one is a background that used up its lead.
+
+| obstacle | the measurement | what might cure it |
+|---|---|---|
+| The background's mean pace | With a lead it carries Halyard at about 1.95, or 0.68 of the offline rate. The front and the edge leave it 13.6 cores, and the feed takes 8% of those, which explains 0.78. The rest was not found. Busy applications on sibling threads are one guess, and cores that are lent and taken back another | Count the lent cores in `waits.csv` first |
+| The feed | 8.4% of the workers' samples on Halyard, and 10% on Mainsail: finding packets at hot routers and copying them 4.5, their routes 2.2, budgets 1.4, and summaries 0.6 or 2.7. Offline, 14 workers took 16% longer with a lead, but that includes the front's last second | Have the plain hop say which packets took a hot link. It has looked their routes up already |
+| Mainsail's real packets | At 0.05, 380,000 a second take 0.9 of a core in the front, and several in the edge. At 0.1 the background needs about ten | A real hop is still about 100 ns on Zen 5 and 240 on Zen 3, against 26. Most are through cold buckets, and could have a short path of their own |
+| A slot's first 4 ms | They take 4.4, 1.7, 1.6 and 1.4 ms of work at 2.3, and new routes can treble the copies. One host absorbs that with helpers and the downlink's delay. A guest whose three threads are half busy falls 7 to 60 ms behind | Eight slabs, or a cut by the hot buckets. Sort the ties before the slot starts |
+
+So a lead is not better at every load. Near the limit of the cores, a run without one has only late synthetic hops, and a run with one has every real packet late. `check` advises a lead only if the load fits, and a verdict only if the threads were under 80% busy.
