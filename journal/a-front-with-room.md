@@ -63,7 +63,7 @@ With 1.25 slabs a thread in the background, as offline, hops were no cheaper and
 
 ## In real time
 
-By `bench/real_time_lead.py`, with `--cores 0-15` and a lead of 1 s, on guests with 32 Zen 3 cores. These are all the runs on such guests. "Stop" is every worker stopped for 200 ms. "Stolen" is what the hypervisor took from all cores in that run. The first three guests had the patch that counts cycles.
+By `bench/real_time_lead.py`, with `--cores 0-15` and a lead of 1 s, on guests with 32 Zen 3 cores. These are all the runs on such guests. "Stop" is every worker stopped for 200 ms, at 5 s. "Stolen" is what the hypervisor took from all cores in that run. The first three guests had the patch that counts cycles.
 
 | guest | run | stolen, s | verdict | late real packets | least lead left |
 |---|---|---|---|---|---|
@@ -73,7 +73,7 @@ By `bench/real_time_lead.py`, with `--cores 0-15` and a lead of 1 s, on guests w
 | | Mainsail's floor: 0.005, no lead | 8 | `late` | 1.7% | |
 | Second: the edge first. Offline it carried 2.87 | The floor | 0.1 | `valid` | 0.002% | |
 | | Halyard at 1.6, 10 s, no lead | 0 | `valid` | 0 | |
-| | **Halyard at 1.8, 20 s, with a stop** | 0.1 | **`valid`** | 0.014%, none near the stop | 604 ms |
+| | **Halyard at 1.8, 20 s, with a stop** | 0.1 | **`valid`** | 0.014%, nearly all at 14 s and 18 s | 604 ms |
 | | Halyard at 2.3 | 0.3 | `late` | 44% | Used up |
 | | Mainsail at 0.1, and at 0.05 | 0.3, 0.1 | `late` | 42%, 28% | Used up, 952 ms |
 | | Mainsail's floor | 0 | `usable` | 0.019% | |
@@ -89,7 +89,7 @@ In the `valid` run at 1.8, the front's windows ran within 0.41 ms of their start
 
 ## What stands in the way
 
-The aims were Halyard at 2.3 and Mainsail at 0.1. **Both are missed.** The front is no longer the cause on one host. Every failure above but one is a background that used up its lead.
+The aims were Halyard at 2.3 and Mainsail at 0.1. **Both are missed.** On one host the front is no longer the cause. But for Mainsail at 0.05, each failure with a lead is a background that used it up.
 
 | obstacle | the measurement | what might cure it |
 |---|---|---|
