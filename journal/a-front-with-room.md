@@ -83,7 +83,7 @@ By `bench/real_time_lead.py`, with `--cores 0-15` and a lead of 1 s, on guests w
 | | Mainsail at 0.05, 20 s, and 12 s with no lead | 5, 9 | `late` | 0.14%, 0.67% | 678 ms |
 | | Mainsail at 0.075, and with no lead | 25, 4 | `late` | 49%, 0.42% | Used up |
 
-On the shared Zen 5 guest, with 14 cores, 20 s of Halyard were `valid` at 1.6 with a stop, and at 1.9.
+On the shared Zen 5 guest, with 14 cores, 20 s of Halyard were `valid` at 1.6 with a stop, and at 1.9. An earlier build had used its lead up there at 1.6. Then seeds 21 to 23, named beforehand, each ran for 25 s at 1.6 with a stop, while the other cores were overloaded. All three were `valid`, with 0.029, 0.030 and 0.028% late and over 530 ms of lead left, and each replay was identical. That was before the builder yielded. **No run of 60 s has been `valid`:** the only one was at 2.0, on the third guest.
 
 In the `valid` run at 1.8, the front's windows ran within 0.41 ms of their start in 99 of 100 milliseconds, and within 0.83 in 999 of 1,000. On Mainsail at 0.05 those were 0.42 and 0.75, and the worst was 1.7.
 
