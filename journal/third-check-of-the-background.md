@@ -19,12 +19,12 @@ The machine had a load of 60 to 280, so nothing here says how punctual a run is.
 | 76aff6ad | A lead, with a listed pair whose route moves onto a link that has a `burst` | 58% lost and 64 ms, with no packet rough | 42% and 91 ms | [Fixed](bugs/link-turns-hot-with-all-its-tokens.md). At b340534a the figures are the exact model's |
 | fcdaec46 | Slack of 5 ms, with four moves among overloaded links | A mean synthetic delay of 97.6 ms | 102.5 ms | It is withheld if any packet was displaced |
 | 1e15c48a | `demands.csv` with slack or a sample, for a small demand beside a large one | 30% lost; a p99 of 58.6 ms | None; 46.3 ms | [The table is withheld](demand-matrices.md) under either |
-| 8872d36b | A host returns with each of five results of 20 MB damaged, `cluster up` succeeds, and the other two hosts lose their disks | The two oldest results were lost | 0.5.1 kept all five | [Any damage that is found](overnight-sweeps.md) has the host read its whole store. On a branch all five then came back. Damage that is only in older files still waits for the slow check, or for `cluster up --verify` |
+| 8872d36b | A host returns with each of five results of 20 MB damaged, `cluster up` succeeds, and the other two hosts lose their disks | The two oldest results were lost | 0.5.1 kept all five | [Any damage that is found](overnight-sweeps.md) has the host read its whole store. At 1a0249cb all five came back. Damage that is only in older files still waits for the slow check, or for `cluster up --verify` |
 
 **Still off under `valid`.**
 
 - Under slack the synthetic loss was up to 2.0 points off: 13.9% for 11.9%. That is the limit of 2% displaced, which the manual gives.
-- With 50 ms of slack and no packet displaced, one world's mean synthetic delay was given, and was 0.2 to 1.3 ms short of 39 ms on each of five seeds. It had on and off load, and load `along` a path. That was at d83a7839, and the cause is not known.
+- With 50 ms of slack and no packet displaced, one world's mean synthetic delay was given, and was 0.2 to 1.3 ms short of 39 ms on each of five seeds. It had on and off load, and load `along` a path. That was at d83a7839. Over 16 s two seeds were 0.01 and 0.4 ms off, and with either load left out none was. The cause is not known.
 - Under a lead, one world with CoDel on every link between satellites had pairs up to 5 ms and 4.2 points off in four seeds, in both directions. A shift of 40 µs moved the exact model's by up to 2.3 ms and 4.7 points. So it may be chance, but that is not shown.
 - A sample's estimate leaves out that it has fewer packets to count. One of 6,500 packets lost 4.7% for 3.5%, and one of 839 had its mean delay 1.5 ms off. That was at 76aff6ad, and was not tried again.
 
