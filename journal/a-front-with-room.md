@@ -87,6 +87,8 @@ On the shared Zen 5 guest, with 14 cores, 20 s of Halyard were `valid` at 1.6 wi
 
 In the `valid` run at 1.8, the front's windows ran within 0.41 ms of their start in 99 of 100 milliseconds, and within 0.83 in 999 of 1,000. On Mainsail at 0.05 those were 0.42 and 0.75, and the worst was 1.7.
 
+All of these ran before a later fix of accuracy, which by forecast adds a fifth to Halyard's copies and a quarter to the front's hops. They have not been run again.
+
 ## What stands in the way
 
 The aims were Halyard at 2.3 and Mainsail at 0.1. **Both are missed.** On one host the front is no longer the cause. But for Mainsail at 0.05, each failure with a lead is a background that used it up.
