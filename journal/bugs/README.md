@@ -402,6 +402,7 @@ None.
 - [A lead drops too many real packets behind a cold link](lead-drops-too-many-behind-a-cold-link.md)
 - [A link that turns hot has all its tokens](link-turns-hot-with-all-its-tokens.md)
 - [A summary reaches a trailing uplink early](summary-reaches-a-trailing-uplink-early.md)
+- [A managed queue turns hot with no history](managed-queue-turns-hot-with-no-history.md)
 - [A cold uplink's queue never reaches the front](cold-uplinks-queue-never-reaches-the-front.md)
 - [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)

@@ -159,6 +159,18 @@ def test_a_link_that_turns_hot_has_only_the_tokens_that_the_background_left(skei
     assert wait > 10 and found == (pytest.approx(wait, abs=0.05), pytest.approx(loss, abs=0.3))
 
 
+@pytest.mark.parametrize("discipline", ["codel", "dualpi2"])
+def test_a_route_that_moves_onto_a_managed_queue_meets_what_it_has_learnt(skein, discipline):
+    ring = RINGS["one"]
+    settings = ring_settings(ring, 110)
+    settings["isl"] |= {"discipline": discipline, "queue": "100 ms"}
+    settings["events"].append({"at": "0 s", "until": "1 s", "link": ["r/0/3", "r/0/4"], "down": True})
+    packets = ring_packets(ring, 10, range(1000 * MS, 2000 * MS), seed=1)
+    wait, loss = figures(run(skein, settings, packets, {}), "e0")
+    found = figures(run(skein, settings, packets, listed(ring)), "e0")
+    assert loss > 1 and found == (pytest.approx(wait, abs=0.05), pytest.approx(loss, abs=0.3))
+
+
 def test_a_pair_that_a_command_names_is_not_rough_in_its_first_lead(skein):
     ring = RINGS["one"]
     settings = {**ring_settings(ring, 45), "apps": [{"on": "e5", "command": "fetch http://e0:80/file"}]}

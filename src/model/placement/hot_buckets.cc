@@ -100,7 +100,12 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
                            needs.flows.hops_through(choice.is_hot, choice.approaches, true) <= kAmpleHops;
   for (uint32_t bucket = 0; bucket < hot_until_.size(); ++bucket) {
     const Limiter limiter = limiter_of(epoch, bucket);
-    if (choice.is_hot[bucket] != 0) {
+    // A managed queue drops by what it has met before, which no summary holds. So it cannot wait to turn hot
+    // until a pair's route comes to it.
+    const Offer& offer = forecast_.offers()[bucket];
+    const bool may_queue = needs.is_busy[bucket] != 0 ||
+                           (offer.bps > 0 && may_hold(kNoticeableWait, offer, 0, limiter.rate_bps()));
+    if (choice.is_hot[bucket] != 0 || (may_queue && is_managed(epoch, bucket))) {
       if (!is_all_hot_ && hot_until_[bucket] <= last_start_) chosen.turn_hot.push_back(bucket);
       hot_until_[bucket] =
           epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
