@@ -1,6 +1,6 @@
 # A third check of the background, matrices, the edge and repair
 
-A model that wrote none of them tried the work that followed 24d73943, as it landed. It looked for a wrong figure under `valid`, and for lost data. It found three wrong answers and one loss.
+A model that wrote none of them tried the work that followed 24d73943, as it landed. It looked for a wrong figure under `valid`, and for lost data. It found five wrong answers and one loss.
 
 ## Method
 
@@ -17,15 +17,15 @@ The machine had a load of 60 to 280, so nothing here says how punctual a run is.
 | at | case | found | true | now |
 |---|---|---|---|---|
 | 76aff6ad | A lead, with a listed pair whose route moves onto a link that has a `burst` | 58% lost and 64 ms, with no packet rough | 42% and 91 ms | [Fixed](bugs/link-turns-hot-with-all-its-tokens.md). At b340534a the figures are the exact model's |
-| fcdaec46 | Slack of 5 ms, with four moves among overloaded links | A mean synthetic delay of 97.6 ms | 102.5 ms | It is withheld if any packet was displaced |
+| fcdaec46 | Slack of 5 ms, with four moves among overloaded links | A mean synthetic delay of 97.6 ms | 102.5 ms | It is withheld |
 | 1e15c48a | `demands.csv` with slack or a sample, for a small demand beside a large one | 30% lost; a p99 of 58.6 ms | None; 46.3 ms | [The table is withheld](demand-matrices.md) under either |
 | 8872d36b | A host returns with each of five results of 20 MB damaged, `cluster up` succeeds, and the other two hosts lose their disks | The two oldest results were lost | 0.5.1 kept all five | [Any damage that is found](overnight-sweeps.md) has the host read its whole store. At 1a0249cb all five came back. Damage that is only in older files still waits for the slow check, or for `cluster up --verify` |
+| d83a7839 | Slack of 50 ms and no packet displaced, with on and off load and load `along` a path | A mean synthetic delay that was 0.2 to 1.3 ms short on each of five seeds | 39 ms | It is withheld under any slack on several hosts. The cause is not known. Over 16 s two seeds were 0.01 and 0.4 ms off, and with either load left out none was |
+| d83a7839 | A lead, with listed pairs, a moving sky and CoDel on every link between satellites | Pairs up to 5 ms and 4.2 points off | | [Fixed](bugs/managed-queue-turns-hot-with-no-history.md). It was a bias, and not chance |
 
 **Still off under `valid`.**
 
 - Under slack the synthetic loss was up to 2.0 points off: 13.9% for 11.9%. That is the limit of 2% displaced, which the manual gives.
-- With 50 ms of slack and no packet displaced, one world's mean synthetic delay was given, and was 0.2 to 1.3 ms short of 39 ms on each of five seeds. It had on and off load, and load `along` a path. That was at d83a7839. Over 16 s two seeds were 0.01 and 0.4 ms off, and with either load left out none was. The cause is not known.
-- Under a lead, one world with CoDel on every link between satellites had pairs up to 5 ms and 4.2 points off in four seeds, in both directions. A shift of 40 µs moved the exact model's by up to 2.3 ms and 4.7 points. So it may be chance, but that is not shown.
 - A sample's estimate leaves out that it has fewer packets to count. One of 6,500 packets lost 4.7% for 3.5%, and one of 839 had its mean delay 1.5 ms off. That was at 76aff6ad, and was not tried again.
 
 ## What held
@@ -67,5 +67,5 @@ Not tried: a heavy load, real machines, a host that dies with a large send half 
 | `test_replay.py`, `test_change_in_a_stall.py`, `test_moves.py` and the simulator's `changes`, since 0.5.1 | Yes. What went was about loose order |
 | `test_lead_on_hosts.py` | No. It again asks that some lead is left after a pause, that packets before a fault are not rough, and that an offline run outlives a host without the front. That some packet is rough is asked only offline, since in real time the hole may last just 0.4 s |
 | Its test of rough packets after a move | Replaced by `test_true_times.py`, which asks for the exact model's waits |
-| `test_sample_verdict.py` | One is looser: the estimate of loss must exceed the error, where it had to be within 60% of it. The estimate is now a bound, and no test there limits how loose it is. The others list no pair, so that they still meet lumps |
+| `test_sample_verdict.py` | One is looser: the estimate of loss must exceed the error, where it had to be within 60% of it. The estimate is now a bound, which is 8.9 times the error there, and the test allows 10. The others list no pair, so that they still meet lumps |
 | `test_slack.py`, `test_out_of_sight.py`, `test_matrix.py`, `test_idle_cores.py`, the edge's and the scheduler's unit tests, the plain model and the simulator's `store` | Yes. They follow new rules, with the same limits |

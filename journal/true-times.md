@@ -42,7 +42,7 @@ So the run counts its exposure. A shift changes nothing while traffic and routes
 
 The bound is tight on an outage: 610 packets were off, for 563 displaced. It is loose on Halyard, where 0.64% are displaced and slack changes the loss by 0.004 points. A limit of 1%, as for a sample, would therefore fail Halyard on sixteen hosts for nothing.
 
-**Wrong guess:** that this also covered the mean delay. In 100 random worlds with random cuts and moves, no real pair of a `valid` run was off, but one had a mean synthetic delay of 62.8 ms for 51.1. An overloaded queue remembers a gap or a burst for seconds, and no count bounds that. So a run with any displaced packet gives that figure under another name.
+**Wrong guess:** that this also covered the mean delay. In 100 random worlds with random cuts and moves, no real pair of a `valid` run was off, but one had a mean synthetic delay of 62.8 ms for 51.1. An overloaded queue remembers a gap or a burst for seconds, and no count bounds that. Another, with on and off load and no packet displaced, was up to 1.3 ms short. So any run with slack on several hosts gives that figure under another name.
 
 ## More slack, and more hosts
 

@@ -116,7 +116,7 @@ def test_two_events_that_shorten_a_queue_together_make_the_run_late(skein):
     sampled = send(skein, settings | {"background": lumps(0.25)}, CALL, expect=LATE)
     off = loss(sampled.summary["real"]) - loss(send(skein, settings, CALL).summary["real"])
     assert off > 0.01
-    assert estimate(sampled)["loss"] > off
+    assert off < estimate(sampled)["loss"] < 10 * off
 
 
 def beside_users(mbps, users):

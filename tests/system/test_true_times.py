@@ -39,15 +39,24 @@ def test_real_packets_meet_nothing_of_a_move(skein, cuts, slots):
 
 
 @pytest.mark.parametrize("cuts", [(PARKED_TWICE,), (PARKED_TWICE, NOT_PARKED)], ids=["steady", "move"])
-def test_the_mean_synthetic_delay_is_given_only_if_it_is_right(skein, cuts):
+def test_the_mean_synthetic_delay_is_rough_even_if_no_packet_is_displaced(skein, cuts):
     settings = {**ring_settings(Ring([4], [(0, 6, 1)], []), 98), "duration": "6 s"}
     exact = skein.run(settings, "--offline").summary["synthetic"]["mean_delay_ns"]
     result = skein.run(parked(settings, *cuts, lead="0 s"), "--offline", "--hosts", 2, expect=VALID)
     ours = result.summary["synthetic"]
+    assert ours["mean_delay_ns"] is None and ("displaced" in ours) == (len(cuts) > 1)
     if len(cuts) == 1:
-        assert ours["mean_delay_ns"] == pytest.approx(exact, abs=MS // 100)
+        assert ours["rough_delay_ns"] == pytest.approx(exact, abs=MS // 100)
     else:
-        assert ours["mean_delay_ns"] is None and ours["rough_delay_ns"] > exact + MS // 2
+        assert ours["rough_delay_ns"] > exact + MS // 2
+
+
+def test_on_one_host_nothing_is_parked_so_the_mean_synthetic_delay_is_given(skein):
+    exact, ours = (
+        skein.run(nearly_full(duration="1 s", background=each), "--offline").summary["synthetic"]
+        for each in ({}, {"slack": "20 ms"})
+    )
+    assert ours["mean_delay_ns"] == exact["mean_delay_ns"] > 0 and "rough_delay_ns" not in ours
 
 
 def test_real_packets_meet_new_routes_when_the_exact_model_does(skein):

@@ -156,10 +156,10 @@ void add_counts(Json& json, const Summary& summary) {
   if (summary.part_format > 8 && summary.hosts.size() > 1)
     json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
-  // A few displaced packets can change a nearly full queue's wait for as long as it stays so.
-  if (totals.synthetic_displaced > 0) {
+  if (totals.synthetic_displaced > 0) json["synthetic"]["displaced"] = totals.synthetic_displaced;
+  // Parking shifts flows against each other, which changes a nearly full queue's wait. No count bounds that.
+  if (summary.part_format > 9 && summary.background.has_slack() && summary.hosts.size() > 1) {
     Json& synthetic = json["synthetic"];
-    synthetic["displaced"] = totals.synthetic_displaced;
     synthetic["rough_delay_ns"] = Json(synthetic["mean_delay_ns"]);
     synthetic["mean_delay_ns"] = nullptr;
   }
