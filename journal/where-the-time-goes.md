@@ -140,3 +140,5 @@ Mainsail at 0.3 with no applications, or 95 M packets a second, kept its lead of
 ## With a lighter front, and cuts under a lead
 
 **The question.** The front now has several slabs and fewer copies, pairs are known from the start, and planes move under a lead. Up to what load is a run on eight guests `valid`, and what fails first?
+
+**The last questions.** What do three seeds give, in turns with 60c2cf0a? Do eight slabs for the front help at a slot's start? And what do a kill, a cut, a pause and a slowed machine cost under load?
