@@ -180,8 +180,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
          kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) +
-         user_bytes(network, demand) +
-         demand_bytes(network.scenario(), demand, duration) +
+         user_bytes(network, demand) + demand_bytes(network.scenario(), demand, duration) +
          static_cast<double>(timeline_bytes(network, epochs, slot, RunTime{duration}));
 }
 
