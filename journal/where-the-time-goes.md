@@ -142,3 +142,50 @@ Mainsail at 0.3 with no applications, or 95 M packets a second, kept its lead of
 **The question.** The front now has several slabs and fewer copies, pairs are known from the start, and planes move under a lead. Up to what load is a run on eight guests `valid`, and what fails first?
 
 **The last questions.** What do three seeds give, in turns with 60c2cf0a? Do eight slabs for the front help at a slot's start? And what do a kill, a cut, a pause and a slowed machine cost under load?
+
+Three more sets of eight guests ran. The last was the slowest and noisiest: alone, a guest carried 18 to 31 M packets a second of Halyard (mean 24.9), and 19 to 36 M of Mainsail (27.2).
+
+### In real time
+
+Halyard with its applications, a lead of 3 s and 30 or 50 ms of slack. Each row is one run, and these are all of them. None was `valid`, and none was replayed.
+
+| commit; the front's threads | scale; seconds | real packets late | what failed |
+|---|---|---|---|
+| b340534a; 2 | 2; 15 | 14% | The front was full |
+| | 3; 15 and 4; 15 | 34%; 48% | The lead was used up |
+| 8872d36b; 3 | 1.5; 15 | 0.38% | Slots' starts. Slack of 50 ms also displaced 2.2% |
+| | 2; 15 and 3; 15 | 0.60%; 2.2% | Slots' starts. At 3 the lead fell to 0.56 s |
+| 1a0249cb, which copies a fifth more; 3 | 1.5; 14 and 2; 14 | 0.80%; 15% | Slots' starts; the lead, on a guest that was losing cores |
+| The same, with eight slabs for four | 1.5; 14 and 2; 14 | 0.54%; 5.1% | No clear gain, so it was not kept |
+| 1a0249cb; seeds 1 to 3 | 1; 60 | 1.2%, 0.19%, 0.19% | Slots' starts. At least 1.1 s of lead was left |
+
+The third thread came from letting the builder share the cores of the two that take the feed in. Its rows differ by other commits and other guests too, so its own gain is not known.
+
+For scale, each of the last guests alone had 0 to 1.2% of real packets late at scale 0.01 (median 0.04%). At 0.6 with no lead it had 0.7 to 99.7% late (median 17%).
+
+Mainsail with its 160 calls and no downloads was tried twice. At 0.4 one guest lost half its cores and the run stopped. At 0.25, or 79 M packets a second, the lead held for 20 s. It was lost at the slot's start, where hosts stood for about 0.5 s one after another, and 14% of real packets were late.
+
+### Faults under load
+
+One run of 45 s at scale 0.75, with a lead of 6 s, met four faults. It was `degraded`, as it should be. Of real packets 0.66% were late, the worst tenths of a second being slots' starts, and 3% were rough. [The client then aborted](bugs/a-client-aborts-as-it-ends.md).
+
+| fault | lead that it cost |
+|---|---|
+| A host is paused for 1 s | 0.9 s |
+| Eight busy programs on a host, for 8 s | Under 0.2 s |
+| A host is killed | 0.25 s |
+| A host with 3,168 satellites is cut off | 2.9 s |
+
+### Offline
+
+Commit 6c74b369 with 30 ms of slack for 8 s, in turns with 60c2cf0a for 5 s, with seeds 1 to 3. In M packets a second, Halyard had 89, 76 and 101 against 70, 67 and 65. Mainsail had 123, 151 and 147 against 81, 48 and 70.
+On the two sets before, Halyard had 100 and 107 with 50 ms. So the ratios are what they were, within the spread of the guests.
+
+### What stands in the way now
+
+- **The front's share grows with the load.** It forwards every packet of the full buckets that pairs pass: about 3 M copies and 10 M hops a second for each unit of Halyard's scale, and three times that in the worst slot. The aim of 3.5 times one guest is near scale 5. At 42 ns a hop that is 2 cores on average and 6 at worst, and 240 MB/s through a tunnel that takes a core for each 50. **An 8-core front cannot do that,** however the rest is tuned. It needs a larger machine, or a front that books a full bucket without forwarding its packets where real load is a small share of it.
+- **A slot's start.** Its first 4 ms cost the front two or three times the usual, mostly in one slab. That alone keeps scale 1 from `valid`.
+- **Crossings** still cost about 110 ns before the kernel, and Halyard's packets cross 0.53 times.
+- **Nothing moves** inside Mainsail's slots of 15 s, or while the first lead is gained.
+
+Eight guests have not met their aims, so sixteen were not tried.

@@ -398,6 +398,7 @@ None.
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
+- [A client aborts as it ends](a-client-aborts-as-it-ends.md)
 - [A sample moves a long queue by chance](sample-moves-a-long-queue-by-chance.md)
 - [A lead drops too many real packets behind a cold link](lead-drops-too-many-behind-a-cold-link.md)
 - [A link that turns hot has all its tokens](link-turns-hot-with-all-its-tokens.md)
