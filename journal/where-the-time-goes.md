@@ -189,3 +189,13 @@ On the two sets before, Halyard had 100 and 107 with 50 ms. So the ratios are wh
 - **Nothing moves** inside Mainsail's slots of 15 s, or while the first lead is gained.
 
 Eight guests have not met their aims, so sixteen were not tried.
+
+### With the settings off
+
+e81fccc6 and 60c2cf0a took three turns on one 32-core guest, with Halyard. Every offline digest was the same.
+
+| | 60c2cf0a | e81fccc6 |
+|---|---|---|
+| Scale 1.5 on 16 cores for 12 s: late real packets, of about 340,000 | 295, 2, 0 | 492, 0, 0. The first was `late`, with 0.65 s stolen against 0.18 |
+| Scale 3 offline for 6 s, on one host, s | 5.4, 4.3, 4.2 | 4.4, 4.0, 4.0 |
+| On eight local hosts, s | 7.3, 7.3, 7.1 | 7.2, 6.4, 6.4 |
