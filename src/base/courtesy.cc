@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <cerrno>
+
 #include "base/system_clocks.hh"
 
 namespace skein {
@@ -17,11 +19,13 @@ void ring_after(timer_t timer) {
 }
 
 void offer_core(int /*signal*/, siginfo_t* from, void* /*context*/) {
+  const int interrupted = errno;
   if (from->si_code != SI_TIMER) return;
   const Nanos before = read_clock(CLOCK_MONOTONIC);
   ::sched_yield();
   if (read_clock(CLOCK_MONOTONIC) - before < kLateAfter)
     ring_after(*static_cast<timer_t*>(from->si_value.sival_ptr));
+  errno = interrupted;
 }
 
 int offering_signal() {
