@@ -37,7 +37,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Changing a group whose queues are long](long-queues.md) | Why only packets with a long wait are held, and the three rules for terminals' queues did not become one |
 | [When an endpoint's queue decides](last-hop-queues.md) | Tail drop, head drop and FQ-CoDel on an endpoint's link |
 | [Where synthetic packets come from](births.md) | Who draws synthetic packets, and when |
-| [Demand matrices](demand-matrices.md) | Demands as ordinary flows, tallies for a million rows, and LEOCraft's stretch to 0.1% |
 | [Background users that back off](users-that-back-off.md) | TCP in 128 bytes at fixed keepers, beside Linux's own; a cost that missed its aim |
 | [Drawing births at a cost that follows packets, not flows](thin-flows.md) | One draw for each packet of an on/off flow |
 | [Work that every host repeats](other-hosts-flows.md) | Passing over other hosts' packets a burst at a time, and why routes stay on every host |
@@ -70,7 +69,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [The error of lumps](the-error-of-lumps.md) | Why a sample cannot be right at a full queue, and how a run knows when that matters |
-| [Whole flows under a sample](whole-flows.md) | Why the flows that meet real packets at a busy bucket run whole, how far, and at what cost |
 | [A sample](a-sample.md) | Any load on a small machine at true link rates: lumps, their bursts, and what is refused |
 | [What moves at each hop, and in what order](packet-handles.md) | The 16-byte handle, and the order of packets in a window |
 | [The hop without branches, and what a window waits for](plain-hops.md) | The inner loop, and what a window waits for |
@@ -90,10 +88,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A lead on several hosts](a-lead-on-hosts.md) | The feed in frames, lead with slack, holes after a loss, and noticing a killed process |
 | [A lead, and a front for the real packets](a-lead.md) | Ten kinds of front, what was built, its error and its cost |
 | [Choosing hot buckets](hot-buckets.md) | Seven rules, their errors and their cost, and three seeds against the exact model |
-| [A lead or a sample](lead-or-sample.md) | Their errors and costs, side by side |
-| [Why packets were rough](rough-packets.md) | The bound, named pairs and followed buckets; what the front must be given; real TCP |
 | [A front that keeps time](a-light-front.md) | Where its time went, and what each change gained |
-| [A front with room](a-front-with-room.md) | What a slot's start really cost, several slabs, and whose cores they take |
 
 ## Endpoints and applications
 
@@ -110,7 +105,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
 | [Eight downloads on four cores](downloads-on-four-cores.md) | The roofline of a real packet. Steering halves its cost, and threads follow the measured load |
-| [A real packet's misses](a-packets-misses.md) | Overlapping the cache misses of a packet's way, reading large sends uncut, and the figures for TCP, QUIC and small datagrams |
 | [Where a real packet's time goes](a-real-packets-way.md) | Each part from the sender's call to the receiver's wake-up, why the late ones are late, and what AF_XDP, taps and io_uring would gain |
 | [Threads and interrupts for real packets](threads-for-real-packets.md) | The plan starved the edge. Why Mainsail at 0.1 does not fit 16 slow cores |
 | [A core for the builder](a-core-for-the-builder.md) | Applications starved it, and the hypervisor got the blame |
@@ -130,8 +124,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [Slack](slack.md) | Parking packets between hosts, with and without a taper, and where the taper is wrong |
-| [True times](true-times.md) | Keeping the bursts of slack from real packets, and counting what it may change of the rest |
-| [Fresher cuts](fresher-cuts.md) | Cutting by newer speeds, what each host repeats, and why a crossing is still dear |
 | [Speed with slack](speed-with-slack.md) | Where a host with slack spends its time, and what frames, slabs and crossings gained |
 | [No consensus](no-consensus.md) | Why hosts first agreed on nothing after the start |
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |
@@ -205,7 +197,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Resuming a sweep](resuming-a-sweep.md) | Which of a sweep's earlier rows still count |
 | [A sweep on a cluster](a-sweep-on-a-cluster.md) | One run on each host, and resuming after an upgrade |
 | [What a failure costs a sweep](sweep-retries.md) | Retries, hosts that come back, and runs that were cut short |
-| [What repair costs, and a sweep that outlasts its hosts](overnight-sweeps.md) | Slow checks, copies that are sent once, hosts that join, and a client that waits |
 | [A sweep is told, and does not guess](a-sweep-is-told.md) | Which files it watches, and which numbers get a mean |
 | [Studies that finish](studies-that-finish.md) | A tolerance that changes no verdict, and a record of every attempt |
 | [Arms, checks and a run's end](arms-and-checks.md) | Studies that are no grid, and scenarios as tests |
@@ -243,7 +234,6 @@ describes the code as it was when the decision was made, and a later one may ove
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
 | [Why the demo is often late on two cores](demo-on-two-cores.md) | The demo's verdict on a small machine |
-| [Cores that halt](cores-that-halt.md) | Why a virtual core is slow to wake, and the process that keeps it from halting |
 | [Tests that need no clock](tests-without-a-clock.md) | A table of real packets for an offline run, and the tests that moved to it |
 - [A second look at the fixes of 0.6.0, and at the tests that they changed](second-look-at-0.6.0.md)
 - [What the second look left: marks on a LAN, late copies of routes, and short tables](what-the-second-look-left.md)
@@ -281,7 +271,6 @@ describes the code as it was when the decision was made, and a later one may ove
 - [Independent checks on the way to 0.5.1](checks-of-0.5.1.md)
 - [An independent check of the sample, the lead and slack](check-of-the-background.md)
 - [A second check of the background, the edge and sweeps](second-check-of-the-background.md)
-- [A third check of the background, matrices, the edge and repair](third-check-of-the-background.md)
 - [Copies by disk](copies-by-disk.md)
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes-of-0.5.1.md)
 - [Following the cluster file](following-the-cluster-file.md)

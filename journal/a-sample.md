@@ -57,8 +57,6 @@ The mean pair meets it several times over, and the worst pair does not. Which pa
 
 ## Halyard on four cores
 
-This was before [whole flows](whole-flows.md).
-
 Halyard ran for 30 s with its applications, all on four cores of a quiet EPYC guest, at bbf7e6d4. `check` advised 0.083 each time. These are all three attempts.
 
 | seed | verdict | late real packets | `replay --exact`: pairs that agree | mean pair | worst pair |

@@ -32,4 +32,3 @@ Another model, which wrote none of these, read each, and ran only the rings.
 | `test_lead_on_hosts.py` waits for events | A little weaker. A hole's first 100 ms need not be rough, and in real time nothing asks that packets before the death are not. A new offline test asks that for its first 0.5 s |
 | Loose order's tests are deleted, or run in exact order | Those of loose order went with it. `test_a_run_over_a_slow_network_equals_its_replay` is stricter than the one that it replaces, and a stored loose result has a test |
 | `RealTime.APayloadGoesOnceToItsHostAndItsPacketWaitsForIt`, now in exact order | Weaker. The receiver stands still for its silent peer, so nothing arrives whether or not a packet waits for its payload |
-| Tests of lumps in `test_sample.py` and `test_sample_verdict.py` list no pairs | As strict: they still meet lumps. `test_whole_flows.py` runs their hardest cases with the default pairs. The test of two events asks that the estimate of loss is above the error, and no longer near it, since it is now a bound |

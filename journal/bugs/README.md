@@ -131,7 +131,6 @@ None.
 - [A dead host's queue went on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
-- [A NAT hid a lost packet, and a `tc` queue hid a SYN](nat-and-queue-hid-a-wrong-answer.md)
 - [Under `nat`, some packets for a device that was down were `delivered`](delivered-through-nat-to-a-device-that-is-down.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
@@ -398,13 +397,6 @@ None.
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
-- [A client aborts as it ends](a-client-aborts-as-it-ends.md)
-- [A sample moves a long queue by chance](sample-moves-a-long-queue-by-chance.md)
-- [A lead drops too many real packets behind a cold link](lead-drops-too-many-behind-a-cold-link.md)
-- [A link that turns hot has all its tokens](link-turns-hot-with-all-its-tokens.md)
-- [A summary reaches a trailing uplink early](summary-reaches-a-trailing-uplink-early.md)
-- [A managed queue turns hot with no history](managed-queue-turns-hot-with-no-history.md)
-- [A cold uplink's queue never reaches the front](cold-uplinks-queue-never-reaches-the-front.md)
 - [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run fell far behind, and was not stopped](run-far-behind-is-not-stopped.md)

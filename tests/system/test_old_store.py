@@ -127,22 +127,6 @@ def test_a_run_that_was_saved_with_a_proof_opens_whole(skein):
     assert_keeps(rows_of(result.folder), rows_of(proved / "told"))
 
 
-def test_a_run_with_slack_keeps_the_verdict_that_it_had_before_displaced_packets_were_counted(skein):
-    unpack(skein, "slack-format-9")
-    shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
-    skein("fetch", "last", "--out", "result")
-    assert_keeps_every_file(skein.folder / "result", skein.folder / "told", at_least=10)
-    assert Result(skein.folder / "result").summary["verdict"] == "valid"
-
-
-def test_a_sample_of_format_11_opens_whole_and_replays_with_no_flow_run_whole(skein):
-    unpack(skein, "sample-format-11")
-    shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
-    skein("fetch", "last", "--out", "result")
-    assert_keeps_every_file(skein.folder / "result", skein.folder / "told", at_least=10)
-    assert skein("replay", "result", "--json").json()["identical"]
-
-
 def test_a_loose_run_opens_whole_and_its_scenario_runs_in_exact_order(skein):
     unpack(skein, "loose-0.5.1")
     shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")

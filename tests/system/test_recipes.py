@@ -16,7 +16,6 @@ STUDIES = {
     "transports": "test_studies.py",
     "video-call": "test_video_call.py",
     "hot-spot": "test_balance_by_load.py",
-    "matrix": "test_matrix.py",
     "controller": "test_controller.py",
     "orbit": "test_orbit.py",
     "failover": "test_failover_example.py",

@@ -1,7 +1,5 @@
 """A host that is repairing its store holds up nothing that the others can do."""
 
-from pathlib import Path
-
 from support.program import FINISHED
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -29,55 +27,3 @@ def test_commands_go_to_the_other_hosts_and_a_run_that_needs_it_waits(skein, mac
     wait_until(lambda: "waiting for the repair of the store on h0" in on_all.stderr, "the run to wait")
     lab.network.shell("tc qdisc del dev to-h0 root")
     assert "running without" not in on_all.wait(FINISHED).stderr
-
-
-def bytes_read(host):
-    return int(Path(f"/proc/{host.process.pid}/io").read_text().split("rchar: ")[1].split()[0])
-
-
-def save_a_video(skein, lab, size):
-    video = {"on": "london", "name": "video", "command": f"head -c {size} /dev/urandom > $SKEIN_OUT/video"}
-    skein.run(scenario(duration="600 s", end_with="video", apps=[video]), *lab.options)
-
-
-def test_a_copy_is_sent_once_however_many_hosts_repair(skein, machines):
-    size = 8_000_000
-    lab = machines(3)
-    lab.start()
-    save_a_video(skein, lab, size)
-    lab.kill(["h0"])
-    lab.disks["h0"].wipe()
-    lab.network.shell("tc qdisc add dev to-h0 root tbf rate 32mbit burst 64k latency 200ms")
-    lab.kill(["h1", "h2"])
-    lab.start()
-    skein("cluster", "up", lab.file)
-    assert max(path.stat().st_size for path in lab.disks["h0"].folder.glob("store/runs/*/files-*")) > size
-    sent = lab.network.shell("tc -s qdisc show dev to-h0").stdout.split("Sent ")[1].split()[0]
-    assert int(sent) < 1.5 * size
-
-
-def test_up_makes_no_host_in_a_run_read_its_store(skein, machines):
-    size = 16_000_000
-    lab = machines(1)
-    lab.start()
-    save_a_video(skein, lab, size)
-    client = skein.start_run(scenario(duration="600 s"), *lab.options)
-    skein.wait_for_run_time(client, 0.1, *lab.options)
-    before = bytes_read(lab.hosts["h0"])
-    skein("cluster", "up", lab.file)
-    assert bytes_read(lab.hosts["h0"]) - before < size / 2
-
-
-def test_verify_finds_damage_that_lies_deep_in_a_store(skein, machines):
-    lab = machines(2)
-    lab.start()
-    save_a_video(skein, lab, 40_000_000)
-    copy = max(lab.disks["h0"].folder.glob("store/runs/*/files-*"), key=lambda path: path.stat().st_size)
-    sound = copy.read_bytes()
-    copy.chmod(0o600)
-    with copy.open("r+b") as file:
-        file.seek(39_000_000)
-        file.write(bytes([sound[39_000_000] ^ 1]))
-    skein("cluster", "up", "--verify", lab.file)
-    is_mended = copy.read_bytes() == sound
-    assert is_mended

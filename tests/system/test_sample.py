@@ -13,10 +13,7 @@ RATE = 400e6  # Of the one satellite that everything passes.
 
 
 def busy_satellite(load, size=250, sample=1, **more):
-    """Synthetic packets come to it as a Poisson stream, and no other bucket holds any up.
-
-    No pair is listed, so they stay lumps there.
-    """
+    """Synthetic packets come to it as a Poisson stream, and no other bucket holds any up."""
     fast = {"rate": "1 Tbit/s"}
     settings = {
         "satellite": {"rate": f"{RATE} bit/s", "queue": "20 ms"},
@@ -25,7 +22,7 @@ def busy_satellite(load, size=250, sample=1, **more):
         "terminal": {"up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"},
         "terminals": [{"name": "homes", "count": 50, "lat": 48, "lon": 8, "radius": "1 km"}],
         "traffic": [{"from": "gateway", "to": "homes", "rate": f"{load * RATE} bit/s", "size": f"{size} B"}],
-        "background": {"sample": sample, "pairs": []},
+        "background": {"sample": sample},
         "record": {},
     }
     return world({"lat": 48, "lon": 8}, **settings | more)

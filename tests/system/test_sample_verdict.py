@@ -15,11 +15,6 @@ BURSTS = [Packet(at + 10_000 * n, "e0", "e5") for at in range(0, 3000 * MS, 20 *
 CALL = stream("e0", "e5", 3_141_593, 3000 * MS, bytes=100)
 
 
-def lumps(sample):
-    """With no pair listed, no flow runs whole."""
-    return {"sample": sample, "pairs": []}
-
-
 def loss(counts):
     return counts["queue_full"] / counts["offered"]
 
@@ -48,7 +43,7 @@ def five_links(mbps, **settings):
 )
 def test_a_run_is_late_if_lumps_share_out_a_full_queues_loss_wrongly(skein, settings, sample, packets):
     whole = send(skein, settings, packets)
-    sampled = send(skein, settings | {"background": lumps(sample)}, packets, expect=LATE)
+    sampled = send(skein, settings | {"background": {"sample": sample}}, packets, expect=LATE)
     assert abs(loss(sampled.summary["real"]) - loss(whole.summary["real"])) > 0.01
     assert estimate(sampled)["loss"] > 0.01
     assert sampled.summary["blame"]["cause"] == "lumps"
@@ -66,7 +61,7 @@ def in_tandem(skein, mbps, sample, **options):
     ]
     settings = ring(0, terminals=groups, traffic=traffic, **FAST)
     whole = send(skein, settings, packets)
-    return whole, send(skein, settings | {"background": lumps(sample)}, packets, **options)
+    return whole, send(skein, settings | {"background": {"sample": sample}}, packets, **options)
 
 
 @pytest.mark.parametrize("mbps, sample", [(700, 0.1), (540, 0.3)])
@@ -79,28 +74,15 @@ def test_a_run_is_late_if_a_pair_loses_much_among_lumps(skein, mbps, sample):
 @pytest.mark.parametrize("mbps, status", [(50, 0), (95, LATE)])
 def test_a_run_knows_what_lumps_add_to_the_wait_along_five_links(skein, mbps, status):
     whole = send(skein, five_links(mbps), CALL)
-    sampled = send(skein, five_links(mbps, background=lumps(0.2)), CALL, expect=status)
+    sampled = send(skein, five_links(mbps, background={"sample": 0.2}), CALL, expect=status)
     off = mean_wait_ns(sampled) - mean_wait_ns(whole)
     assert estimate(sampled)["packets"] == len(CALL)
     assert (off > MS / 2) == (status == LATE)
     assert estimate(sampled)["wait_ns"] == pytest.approx(off, rel=0.35, abs=MS / 10)
 
 
-def test_a_run_is_late_if_chance_has_moved_a_long_queue(skein):
-    """On average lumps change little there, but in any one run they do."""
-    settings = ring(0, duration="1.5 s", isl={"rate": "1 Gbit/s", "queue": "200 ms"})
-    settings["traffic"][0] |= {"rate": "2.5 Gbit/s", "size": "1200 B", "start": "1 s", "stop": "1.06 s"}
-    packets = stream("e0", "e5", MS // 10, 1100 * MS, bytes=100)[10_000:]
-    offs = []
-    for seed in 1, 2, 3:
-        settings["seed"] = seed
-        sampled = send(skein, settings | {"background": lumps(0.1)}, packets, expect=LATE)
-        offs.append(abs(mean_wait_ns(sampled) - mean_wait_ns(send(skein, settings, packets))))
-    assert MS / 2 < max(offs) < 3 * estimate(sampled)["wait_ns"]
-
-
 def test_the_sampled_packets_own_delay_is_judged_too(skein):
-    result = skein.run(five_links(96, background=lumps(0.2)), "--offline", expect=LATE)
+    result = skein.run(five_links(96, background={"sample": 0.2}), "--offline", expect=LATE)
     whole = skein.run(five_links(96), "--offline").summary["synthetic"]
     off = result.summary["synthetic"]["mean_delay_ns"] - whole["mean_delay_ns"]
     assert estimate(result, "sampled")["wait_ns"] == pytest.approx(off, rel=0.35)
@@ -113,10 +95,10 @@ def test_two_events_that_shorten_a_queue_together_make_the_run_late(skein):
         {"known": "100 ms", "by": "test", "at": "1 s", "link": LINK, "queue": "400 us"},
     ]
     settings = ring(90, duration="3 s", isl={"rate": "10 Gbit/s"}, changes=changes)
-    sampled = send(skein, settings | {"background": lumps(0.25)}, CALL, expect=LATE)
+    sampled = send(skein, settings | {"background": {"sample": 0.25}}, CALL, expect=LATE)
     off = loss(sampled.summary["real"]) - loss(send(skein, settings, CALL).summary["real"])
     assert off > 0.01
-    assert off < estimate(sampled)["loss"] < 10 * off
+    assert estimate(sampled)["loss"] == pytest.approx(off, rel=0.6)
 
 
 def beside_users(mbps, users):

@@ -15,7 +15,7 @@ namespace skein {
 inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, sends_uncut, mtu,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
                                    has_siblings, expects_multipath, endpoint, devices, has_nat)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchMount, from, at, is_read_only)

@@ -168,10 +168,8 @@ class RouteKeeper {
 
   void copy_routes_of(const Station& link) {
     if (!copy_routes_to_link(link.interface, table_of_link(link.rank))) return;
-    // In this order, a SYN that leaves its queue meanwhile is found by one or the other.
-    const bool may_be_unseen = may_hold_back_an_opening();
     openings_.gather();
-    if ((may_be_unseen || openings_.has_any_of(link.number)) && told_.insert(link.number).second)
+    if (openings_.has_any_of(link.number) && told_.insert(link.number).second)
       send(stale_routes_.get(), &link.number, sizeof link.number, MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 
@@ -265,8 +263,7 @@ class InterfaceKeeper {
   }
 
   static void keep_packets_single(const Station& station) {
-    if (!station.is_device)
-      mend(station, [&] { turn_off_segmentation_offload(station.interface, station.sends_uncut); });
+    if (!station.is_device) mend(station, [&] { turn_off_segmentation_offload(station.interface); });
   }
 
   static void restore(const Station& station, InterfaceParts parts) {

@@ -27,9 +27,8 @@ struct FeatureChanges {
 };
 
 // Generic segmentation is the kernel's own.
-bool is_unwanted(std::string_view feature, bool but_for_tcp4) {
-  if (feature == "tx-generic-segmentation" || (but_for_tcp4 && feature == "tx-tcp-segmentation"))
-    return false;
+bool is_unwanted(std::string_view feature) {
+  if (feature == "tx-generic-segmentation") return false;
   return feature.ends_with("-segmentation") || feature.starts_with("tx-gso-") ||
          feature == "tx-checksum-sctp";
 }
@@ -37,7 +36,7 @@ bool is_unwanted(std::string_view feature, bool but_for_tcp4) {
 }  // namespace
 
 // Features have fixed names, but their numbers differ between kernels.
-void turn_off_segmentation_offload(int interface, bool but_for_tcp4) {
+void turn_off_segmentation_offload(int interface) {
   constexpr std::string_view kAttempt = "turn off segmentation offload";
   const FileDescriptor any_socket{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), kAttempt};
   ifreq request{.ifr_ifru{.ifru_ivalue = interface}};
@@ -50,7 +49,7 @@ void turn_off_segmentation_offload(int interface, bool but_for_tcp4) {
   ask(&features);
   FeatureChanges changes{.block_count = (features.count + kFeaturesInBlock - 1) / kFeaturesInBlock};
   for (uint32_t number = 0; number < features.count; ++number) {
-    if (is_unwanted(features.names.at(number).data(), but_for_tcp4))
+    if (is_unwanted(features.names.at(number).data()))
       changes.blocks[number / kFeaturesInBlock].valid |= 1U << number % kFeaturesInBlock;
   }
   ask(&changes);

@@ -24,7 +24,6 @@ struct StationSpec {
   // Where its network stack takes packets in, if the kernel allows a choice. Otherwise, and if this is empty,
   // that happens on the thread that sends them.
   Cores receiving_core;
-  bool sends_uncut = false;  // TCP's large sends over IPv4 are left for the hub's reader to cut.
   uint32_t mtu = 1500;
   std::string congestion_control;         // Empty for the default.
   bool is_stand_in = false;               // It has that only because the machine does not allow CUBIC.

@@ -149,7 +149,7 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   station.interface = static_cast<int>(if_nametoindex(spec.interface_name.c_str()));
   if (spec.has_siblings) add_source_rules(spec, (owner != nullptr ? *owner : station).endpoint);
   if (spec.has_siblings && owner == nullptr) station.mtu_listeners = listen_for_path_mtus();
-  turn_off_segmentation_offload(station.interface, spec.sends_uncut);
+  turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
   if (spec.expects_multipath) offer_to_multipath(spec);

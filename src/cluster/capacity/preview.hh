@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/capacity/fit.hh"
-#include "cluster/capacity/sample_advice.hh"
 
 namespace skein {
 
@@ -19,8 +18,6 @@ struct Preview {
   }
   // Once `rooms` have changed.
   void judge_again();
-  // The first call may take seconds.
-  const SampleWork& sample_work();
 
   std::vector<HostRoom> rooms;
   const Network network;
@@ -29,9 +26,6 @@ struct Preview {
   const Survey found;
   std::vector<HostNeeds> needs;
   Fit fit;
-
- private:
-  std::optional<SampleWork> sample_work_;
 };
 
 // README.md gives the format. `scale` is the --scale that the scenario was loaded with.

@@ -8,7 +8,6 @@
 
 #include "base/files.hh"
 #include "base/spare_pages.hh"
-#include "base/thread_failures.hh"
 #include "cluster/host/result_requests.hh"
 #include "cluster/run/outside_mirror.hh"
 #include "cluster/transport/lookout.hh"
@@ -58,13 +57,12 @@ Host::~Host() {
 
 std::vector<std::string> Host::restore() {
   for (const std::string& unsaved : rescue_output()) spdlog::warn("{}", unsaved);
-  std::vector<std::string> trouble = trouble_in(repair(true, true));
+  std::vector<std::string> trouble = repair(true, true);
   const Deadline deadline = after(kWaitForPeers);
   while (!trouble.empty() && std::chrono::steady_clock::now() < deadline && !shutting_down_) {
     std::this_thread::sleep_for(std::chrono::milliseconds{50});
-    trouble = trouble_in(repair(false, true));
+    trouble = repair(false, true);
   }
-  upkeep_.note_round(system_scheduler().now());
   const std::lock_guard lock(mutex_);
   restored_ = true;
   changed_.notify_all();
@@ -72,28 +70,10 @@ std::vector<std::string> Host::restore() {
 }
 
 void Host::maintain() {
-  if (!upkeep_.is_due(system_scheduler().now(), !reserved_run().empty())) return;
-  try {
-    if (spare_pages().free_older(SparePages::Clock::now() - kKeepMemory)) ::malloc_trim(0);
-    rescue_output();
-    if (repair(false, false).met_run) return;
-  } catch (const std::exception& error) {
-    spdlog::warn("the store's upkeep failed, and will be tried again: {}", cause_of(error));
-  }
-  upkeep_.note_round(system_scheduler().now());
-}
-
-std::optional<HostOptions> Host::successor() {
-  const std::lock_guard lock(mutex_);
-  if (!next_cluster_ || !reserved_for_.empty() || is_rehearsing_) return std::nullopt;
-  // The client of a run that has yet to start may be waiting for this very restart.
-  for (const Hold& hold : holds_) {
-    if (hold.run.empty() || replicator_->attendance().has_attended(hold.run)) return std::nullopt;
-  }
-  return HostOptions{.cluster = *next_cluster_,
-                     .name = spec_.name,
-                     .is_by_cluster_up = is_by_cluster_up_,
-                     .arrival = replicator_->attendance().arrival()};
+  if (!reserved_run().empty()) return;
+  if (spare_pages().free_older(SparePages::Clock::now() - kKeepMemory)) ::malloc_trim(0);
+  rescue_output();
+  repair(false, false);
 }
 
 // An offer reads all of the files, even if no host has room, so offers take only a small share of the time.
@@ -106,17 +86,13 @@ std::vector<std::string> Host::rescue_output() {
   return troubles;
 }
 
-RepairReport Host::repair(bool is_asked, bool at_once) {
+std::vector<std::string> Host::repair(bool scrub, bool at_once) {
   if (!replicator_) return {};
-  RepairReport report = archive_.maintain(is_asked, at_once);
+  RepairReport report = archive_.maintain(scrub, at_once);
   if (report.damaged + report.restored + report.spread > 0) {
     spdlog::info("store: {} damaged, {} restored, {} copied to peers", report.damaged, report.restored,
                  report.spread);
   }
-  return report;
-}
-
-std::vector<std::string> Host::trouble_in(RepairReport report) {
   if (report.complete) return {};
   if (!report.unreachable.empty()) {
     report.problems.push_back(fmt::format("cannot reach {}, so some copies may be missing here",
@@ -147,10 +123,7 @@ void Host::hear_of_disk(bool is_stalled) {
 }
 
 void Host::answer(ControlChannel& client, const AskSetup& /*request*/) {
-  std::shared_lock lock(mutex_);
-  std::vector<HostSpec> hosts = (next_cluster_ ? *next_cluster_ : cluster_).hosts;
-  lock.unlock();
-  client.send(Setup{std::move(hosts), users_file_, spec_.data, is_by_cluster_up_, process_});
+  client.send(Setup{cluster_.hosts, users_file_, spec_.data, is_by_cluster_up_, process_});
 }
 
 void Host::serve(Caller& caller) {

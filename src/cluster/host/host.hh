@@ -13,7 +13,6 @@
 #include "cluster/run/run.hh"
 #include "cluster/run/stored_words.hh"
 #include "cluster/store/disk_watch.hh"
-#include "cluster/store/upkeep_clock.hh"
 
 namespace skein {
 
@@ -34,17 +33,15 @@ class Host {
   // Leaves the run, if there is one.
   ~Host();
 
-  // Replaces what is missing, or is found damaged. Returns what is still wrong.
+  // Checks every stored object, and replaces what is damaged or missing. Returns what is still wrong.
   std::vector<std::string> restore();
-  // Brings objects back to three copies and concludes deserted runs, if UpkeepClock says so. Call it many
-  // times a second.
+  // Brings objects back to three copies and concludes deserted runs, unless a run is under way. Call it every
+  // few seconds.
   void maintain();
 
   // Ends the run on every host, and returns when this one has put it away.
   void finish_run();
   bool is_told_to_shut_down() const { return shutting_down_; }
-  // What another Host is to be made with, once this one has been asked to restart and is no longer needed.
-  std::optional<HostOptions> successor();
 
  private:
   void serve(Caller& caller);
@@ -62,7 +59,6 @@ class Host {
   void answer(ControlChannel& client, const AskChange& request);
   void answer(ControlChannel& client, const AskExec& request);
   void answer(ControlChannel& client, const AskRepair& request);
-  void answer(ControlChannel& client, const AskRestart& request);
   void answer(ControlChannel& client, const AskTakeOver& request);
   void answer(ControlChannel& client, const AskPassOn& request);
   void answer(ControlChannel& client, const HandedOver& request);
@@ -86,8 +82,7 @@ class Host {
   // With `mutex_` held. A host that shares its store has nothing to copy.
   bool is_catching_up() const { return replicator_ && !restored_; }
   std::vector<std::string> rescue_output();
-  RepairReport repair(bool is_asked, bool at_once);
-  static std::vector<std::string> trouble_in(RepairReport report);
+  std::vector<std::string> repair(bool scrub, bool at_once);
 
   const Cluster cluster_;
   const HostSpec spec_;
@@ -102,7 +97,6 @@ class Host {
   HostContext context_;
   StoredWords stored_words_{store_, spec_.name};
   Deadline next_offer_{};  // Of output that this disk cannot store, to the other hosts.
-  UpkeepClock upkeep_{system_scheduler().now()};
 
   std::atomic<bool> shutting_down_ = false, stop_wanted_ = false;
   mutable std::shared_mutex mutex_;
@@ -113,8 +107,7 @@ class Host {
   std::optional<std::pair<Scene, Live>> last_live_;  // Of the last run that ended: all of its live feed.
   LastWords last_words_;
   std::list<Hold> holds_;
-  std::optional<Cluster> next_cluster_;  // See AskRestart.
-  HostRun* run_ = nullptr;               // Valid while `mutex_` is held.
+  HostRun* run_ = nullptr;  // Valid while `mutex_` is held.
   bool is_rehearsing_ = false;
   Rehearsal* rehearsal_ = nullptr;  // Likewise.
 

@@ -134,8 +134,7 @@ struct Status {
   Progress word;
 
   std::vector<std::string> awaited;  // The runs for which clients hold it.
-  bool is_catching_up = false;       // It is repairing its store, or about to restart, and takes no run.
-  bool wants_a_gap = false;          // Runs have long kept it from its upkeep, which another would cut short.
+  bool is_catching_up = false;       // It refuses requests with CatchingUp.
 
   bool is_idle() const { return state == State::kIdle; }
   bool is_running() const { return state == State::kRunning; }
@@ -154,22 +153,16 @@ struct ChangeMade {
   RunTime at{};
   int64_t at_unix_ns = 0;
 };
-// Answer: Done, when the host has restored its copies, or at once if it is in a run.
+// Answer: Done, when the host has restored its copies.
 struct AskRepair {
   bool is_handed_over = false;  // See Arrival.
-  bool checks_everything = false;
-};
-// The host reads its cluster file again, and declines unless that has these hosts. It takes no new run, and
-// restarts with that file once it is idle and no client needs it. Answer: Done, at once.
-struct AskRestart {
-  std::vector<HostSpec> hosts;
 };
 // Answer: Done; then the process ends. A host that is in a run declines.
 struct AskShutDown {};
 // Answer: Setup.
 struct AskSetup {};
 struct Setup {
-  std::vector<HostSpec> hosts;  // Of the cluster file that it was started, or will restart, with. No `data`.
+  std::vector<HostSpec> hosts;  // Of the cluster file that it was started with. They have no `data`.
   std::string file;             // That file's name.
   std::string data;             // Its data folder.
   bool is_by_cluster_up = false;
@@ -354,7 +347,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver, HandedOver, AskPassOn, AskAdopt, AskRestart>;
+                 AskTakeOver, HandedOver, AskPassOn, AskAdopt>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

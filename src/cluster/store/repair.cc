@@ -40,20 +40,17 @@ std::set<std::string> runs_still_mirrored(const Catalog& all, bool awaits_peers)
 
 }  // namespace
 
-RepairReport Replicator::repair(bool is_asked) {
+RepairReport Replicator::repair(bool scrub) {
   const std::lock_guard lock{*repairing_};
   attendance_.set_unrescued({});
+  is_scrub_due_ = is_scrub_due_ || scrub;
   try {
-    return try_repair(is_asked);
+    return try_repair();
   } catch (const std::system_error& error) {
     amiss_ = true;
     spdlog::warn("cannot repair the store just now: {}", error.what());
     return {.problems = {error.what()}, .complete = false};
   }
-}
-
-void Replicator::check_everything() {
-  for (const ObjectInfo& info : store_.list()) store_.verify(info.key);
 }
 
 void Replicator::end_arrival() {
@@ -75,17 +72,19 @@ void Replicator::keep_company(bool is_settled) {
   store_.note_kin(Kin::kCompany, company);
 }
 
-RepairReport Replicator::try_repair(bool is_asked) {
+RepairReport Replicator::try_repair() {
   store_.recover();
   if (store_.has_newly_recovered()) amiss_ = true;
-  if (!has_synced_names_) store_.sync_names();
-  has_synced_names_ = true;
-  scrubber_.step(is_asked);
+  const bool scrub = is_scrub_due_;
+  if (scrub) {
+    for (const ObjectInfo& info : store_.list()) store_.verify(info.key);
+    is_scrub_due_ = false;
+  }
   RepairReport report;
   const unsigned damage = store_.damage_count();
   report.damaged = damage - std::exchange(damage_seen_, damage);
   const bool amiss = amiss_.exchange(false) || report.damaged > 0;
-  if (!is_asked && !amiss && scheduler_.now() < next_survey_) return report;
+  if (!scrub && !amiss && scheduler_.now() < next_survey_) return report;
   next_survey_ = scheduler_.now() + kSurveyInterval;
 
   const Catalog& all = report.catalog.emplace(catalog());
@@ -102,16 +101,11 @@ RepairReport Replicator::try_repair(bool is_asked) {
   bool is_behind = false;
   const std::set<std::string> mirrored = runs_still_mirrored(all, awaits_peers_);
   for (const Holding& holding : all.objects) {
-    if (attendance_.is_in_run()) {
-      report.met_run = is_behind = true;
-      amiss_ = true;
-      break;
-    }
     if (is_mirror_name(holding.info.key.name) && mirrored.contains(holding.info.key.run)) {
       amiss_ = true;
       continue;
     }
-    if (mend(holding, all, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
+    if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
     if (holding.info.key.name != kTombstone) continue;
     const std::string& run = holding.info.key.run;
     if (!store_.is_removed(run)) is_behind = true;
@@ -128,15 +122,13 @@ RepairReport Replicator::try_repair(bool is_asked) {
   return report;
 }
 
-size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreSites& known,
+size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
                         RepairReport& report) {
-  const std::vector<HostId>& reachable = all.reachable;
   const ObjectKey& key = holding.info.key;
   const bool is_tombstone = key.name == kTombstone;
   const size_t needed = is_tombstone ? hosts() : std::min<size_t>(kWantedCopies, hosts());
   // With a revision on every host, any one disk that is up to date shows that the run has a result.
-  const bool is_everywhere = is_tombstone || key.name.starts_with(kRevisionPrefix);
-  const size_t wanted = is_everywhere ? hosts() : needed;
+  const size_t wanted = key.name.starts_with(kRevisionPrefix) ? hosts() : needed;
   std::vector<HostId> holders = holding.holders;
   if (!holding.rivals.empty()) return holders.size();  // It may be the wrong one.
 
@@ -151,9 +143,6 @@ size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreS
     return ranked;
   };
   std::vector<HostId> untried = those_in_reach(hosts());
-  // A host that has come back is likely the one that lost the copy, and it has the time to fetch it.
-  std::stable_partition(untried.begin(), untried.end(),
-                        [&](HostId host) { return all.catching_up.contains(host); });
   // Hosts that have yet to start may have the other copies. A save gives one to the first two as a rule.
   // The last two hosts may as well be dead, though, so a lone copy does not wait for them.
   if (awaits_peers_ && wanted < hosts()) {
@@ -171,7 +160,6 @@ size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreS
     if (!had_one && std::ranges::count(lacking(), self()) == 0) return holders.size();
     Holding in_reach = holding;
     std::erase_if(in_reach.holders, has_fallen_silent);
-    const std::shared_ptr<void> intake = attendance_.intakes().add(key, Intakes::IfComing::kWait);
     if (!fetch(in_reach)) {
       amiss_ = true;
       if (is_extra) return holders.size();
@@ -183,28 +171,20 @@ size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreS
     holders.push_back(self());
   }
 
-  const bool is_old_result = !is_everywhere && !all.running.contains(key.run);
-  size_t promised = 0;  // Of the holders, those that have yet to get it.
+  const auto give = [&](HostId, Transfer& transfer) {
+    is_tombstone ? transfer.give_tombstone(key.run, holding.roll) : transfer.give(holding.info);
+  };
   for (std::vector<HostId> next = lacking(); !next.empty(); next = lacking()) {
-    const HostId peer = next.front();
-    std::erase(untried, peer);
-    bool is_there = false;
-    const auto give = [&](HostId, Transfer& transfer) {
-      if (is_tombstone) transfer.give_tombstone(key.run, holding.roll);
-      is_there = is_tombstone || transfer.give_in_repair(holding.info);
-    };
-    // A host in a run fetches old results afterwards, as long as they are saved meanwhile.
-    const bool can_wait = all.busy.contains(peer) && is_old_result && holders.size() - promised > 1;
-    if (const Visit visit = can_wait ? Visit{} : peers_.visit(peer, give); visit.succeeded()) {
-      holders.push_back(peer);
-      is_there ? ++report.spread : ++promised;
+    std::erase(untried, next.front());
+    if (const Visit visit = peers_.visit(next.front(), give); visit.succeeded()) {
+      ++report.spread;
+      holders.push_back(visit.peer);
     } else if (holders.size() < needed) {
       report.problems.push_back(visit.problem);
     }
   }
-  if (promised > 0 || !known.further_holders(holders, peers_.in_order_for(key.run), wanted).empty())
-    amiss_ = true;
-  return holders.size() - promised;
+  if (!known.further_holders(holders, peers_.in_order_for(key.run), wanted).empty()) amiss_ = true;
+  return holders.size();
 }
 
 // Every host that stays does this at once, and all come to the same holders.

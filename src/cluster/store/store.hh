@@ -132,10 +132,6 @@ class Store {
   std::vector<ObjectKey> list_damaged(std::string_view run = {});
   // Reads the whole object, and makes sure that it is synced. False if it is missing or damaged.
   bool verify(const ObjectKey& key);
-  // The rest of that, for whoever has read the object through.
-  void confirm(const ObjectInfo& sound);
-  // Makes the names of all objects outlive a power cut. A writer may have died just after its rename.
-  void sync_names();
   bool has_damaged(const ObjectKey& key);
   // Makes way for a rival that is known to be the right one. Its own file is kept in damaged/.
   void displace(const ObjectKey& key);

@@ -34,8 +34,6 @@ class Admission {
 
     // About `more` will follow before the next flush().
     void add(const Entry& entry, std::string_view bytes, size_t more);
-    // For one that skein has had no room for.
-    void turn_away(const Entry& entry);
     void flush();
 
    private:

@@ -5,7 +5,6 @@
 #include "apps/api/endpoint_api.hh"
 #include "apps/launcher/open_files.hh"
 #include "base/cgroup.hh"
-#include "base/idle_poller.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/access/addresses.hh"
 #include "dataplane/edge/admission.hh"
@@ -26,15 +25,6 @@ Cores receiving_core(const EdgeSetup& setup, size_t transmitter) {
   return {theirs[transmitter % theirs.size()]};
 }
 
-// 4 GiB is over 2 s of 10 Gbit/s. Cutting a large send costs its sender's core more than it does the edge.
-// That matters only where the core has other endpoints' packets to take.
-PacketRing::Keeping keeping_for(const EdgeSetup& setup, uint32_t shares) {
-  constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
-  const auto bytes =
-      static_cast<uint64_t>(std::min(kMostBytes, kShareOfMemory * usable_memory_bytes())) / shares;
-  return {setup.api_cores, bytes, !receiving_core(setup, 0).empty() && PacketRing::can_take_uncut(bytes)};
-}
-
 // An endpoint's later links are next to each other.
 void join_last_to(uint32_t owner, std::vector<StationSpec>& stations) {
   StationSpec& link = stations.back();
@@ -45,7 +35,7 @@ void join_last_to(uint32_t owner, std::vector<StationSpec>& stations) {
 }
 
 SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations, uint32_t shares,
-                             bool sends_uncut, const std::optional<Scratch>& scratch) {
+                             const std::optional<Scratch>& scratch) {
   const Network& network = setup.network;
   SandboxSpec spec{
       .hosts_file = hosts_file(network),
@@ -57,7 +47,6 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
   for (const EndpointId endpoint : stations.endpoints_of({})) {
     const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::transmitters(true));
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
-    spec.stations.back().sends_uncut = sends_uncut;
     if (const std::optional<uint32_t> first = network.scenario().endpoints[index_of(endpoint)].link.first)
       join_last_to(stations.station_of(network.terminal_node(*first)), spec.stations);
   }
@@ -73,13 +62,19 @@ uint32_t usual_in_flight(const Scenario& scenario, unsigned hosts) {
   return static_cast<uint32_t>(std::clamp(kSeconds * bps / (8 * kMtu), kFewest, kMost));
 }
 
+// 4 GiB is over 2 s of 10 Gbit/s.
+PacketRing::Keeping keeping_for(const EdgeSetup& setup, StationShare share) {
+  constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
+  const double bytes = std::min(kMostBytes, kShareOfMemory * usable_memory_bytes());
+  return {setup.api_cores, static_cast<uint64_t>(bytes) / share.divisor};
+}
+
 }  // namespace
 
 struct Edge::Parts {
   Parts(EdgeSetup given, EdgePort& edge) : setup(std::move(given)) {
     if (stations.size() == 0) return;
     const uint32_t share_count = std::min(setup.shares, stations.size());
-    keeping = keeping_for(setup, share_count);
     open_endpoints(share_count);
     for (uint32_t share = 0; share < share_count; ++share) add_share({share, share_count}, edge);
     audit.emplace(EntryAudit::Setup{stations, *sandbox, setup.clock, admission, setup.recorder,
@@ -108,8 +103,7 @@ struct Edge::Parts {
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
                       *setup.own_scratch);
-    sandbox = std::make_unique<Sandbox>(
-        describe_sandbox(setup, stations, share_count, keeping.takes_uncut, scratch));
+    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
                  scratch ? scratch->working_folder() : setup.working_folder, setup.environment,
@@ -131,7 +125,7 @@ struct Edge::Parts {
     Recorder* const pcap = setup.network.scenario().record_pcap ? &setup.recorder : nullptr;
     shares.emplace_back(
         Receiver::Setup{setup.network, stations, *sandbox, setup.clock, setup.fence, admission, router_names,
-                        pcap, keeping, setup.host, setup.last_entries_folder},
+                        pcap, keeping_for(setup, share), setup.host, setup.last_entries_folder},
         EndpointLinks::Setup{setup.network, setup.placement, setup.timeline, setup.pool, accounts,
                              setup.recorder, setup.open_engine_port(), edge, stations.endpoints_of(share)},
         Transmitter::Setup{setup.host, stations, *sandbox, setup.clock, setup.fence, setup.pool, accounts,
@@ -144,7 +138,6 @@ struct Edge::Parts {
   Accounts accounts{setup.host, setup.recorder};
   const Admission admission{setup.network, setup.pool, accounts};
   RouterNames router_names;
-  PacketRing::Keeping keeping;
   std::optional<Scratch> scratch;
   // These three are absent on a host with no endpoints.
   std::unique_ptr<Sandbox> sandbox;
@@ -162,14 +155,6 @@ std::vector<Task*> Edge::tasks() {
   std::vector<Task*> tasks;
   for (EdgeShare& share : parts_->shares) share.add_tasks_to(tasks);
   return tasks;
-}
-
-Cores Edge::receiving_cores() const {
-  if (!parts_->sandbox || !parts_->sandbox->is_steered()) return {};
-  const Cores& theirs = parts_->setup.app_cores;
-  const size_t transmitters =
-      std::min<size_t>(parts_->stations.size(), parts_->shares.size() * Receiver::transmitters(true));
-  return {theirs.begin(), theirs.begin() + static_cast<ptrdiff_t>(std::min(transmitters, theirs.size()))};
 }
 
 void Edge::start(int64_t start_unix_ns) {
@@ -252,7 +237,6 @@ RealHandle Edge::expire(RealHandle packet, RunTime answered) noexcept {
 
 void run_sandbox_if_asked(int argc, char** argv) {
   become_helper_if_asked(argc, argv);
-  become_idle_poller_if_asked(argc, argv);
   become_ring_keeper_if_asked(argc, argv, &EntryLog::prepare_epilogue);
 }
 

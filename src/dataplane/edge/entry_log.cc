@@ -50,17 +50,10 @@ struct EntryLog::Shared {
     const uint64_t end = count, first = end - std::min(end, kEntries - 1);
     for (uint64_t at = first; at < end; ++at) visit(latest[at % kEntries].entry);
     const Logged& newest = latest[(end - 1) % kEntries];
-    // The reader may have died among the segments of that frame.
-    uint64_t logged = 0;
-    while (logged < end - first && latest[(end - 1 - logged) % kEntries].frame == newest.frame) ++logged;
     for (RunTime time = newest.entry.sent; poll_until(kQuiet, [&] { return ring.has_frame(); }); ring.pop()) {
-      uint64_t to_skip = ring.oldest_number() == newest.frame ? logged : 0;
-      ring.peek().value().cut([&](const PacketRing::Frame& frame) {
-        if (to_skip > 0) return void(--to_skip);
-        const Entry entry = entry_of(frame, time);
-        time = entry.sent;
-        visit(entry);
-      });
+      const Entry entry = entry_of(ring.peek().value(), time);
+      time = entry.sent;
+      if (end == 0 || ring.oldest_number() > newest.frame) visit(entry);
     }
   }
 

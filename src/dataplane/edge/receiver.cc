@@ -94,16 +94,16 @@ bool Receiver::read_ring(uint64_t most, RunTime since) {
   for (; most > 0; --most) {
     const std::optional<RingReader::TimedFrame> timed = reader_.next(since);
     if (!timed) break;
-    timed->frame.cut([this, &timed](const PacketRing::Frame& frame) { enter(frame, *timed); });
+    enter(*timed);
     ring_.pop();
+    ++read_ahead_;
   }
   admitted_.flush();
   return most == 0;
 }
 
-// `frame` is the timed one, or a segment of it.
-void Receiver::enter(const PacketRing::Frame& frame, const RingReader::TimedFrame& timed) {
-  ++read_ahead_;
+void Receiver::enter(const RingReader::TimedFrame& timed) {
+  const PacketRing::Frame& frame = timed.frame;
   const EndpointId endpoint = setup_.stations.endpoint_at(frame.station);
   const NodeId from = setup_.network.endpoint_node(endpoint);
   // A question that gets no answer is lost as any other frame for the next hop is.
@@ -111,16 +111,14 @@ void Receiver::enter(const PacketRing::Frame& frame, const RingReader::TimedFram
       !answer.empty() && transmitter_of(frame.station).post_answer(from, std::move(answer)))
     return;
 
-  if (setup_.pcap != nullptr && !frame.packet.empty() && !frame.lacks_payload)
+  if (setup_.pcap != nullptr && !frame.packet.empty())
     setup_.pcap->capture(endpoint, timed.sent, frame.packet);
 
   const auto admit = [&](std::string_view bytes, size_t size) {
     Entry entry = describe_entry(setup_.network, from, bytes, size, timed.sent);
     entry.lag = timed.lag;
     log_.add(entry, ring_.oldest_number());
-    if (frame.lacks_payload) return admitted_.turn_away(entry);
-    admitted_.add(entry, bytes,
-                  frame.bytes < timed.frame.bytes ? Admission::Batch::kMost : reader_.count_seen());
+    admitted_.add(entry, bytes, reader_.count_seen());
   };
   const std::vector<std::string> fragments =
       fragments_for_path(setup_.network, from, frame.packet, frame.bytes);

@@ -56,15 +56,13 @@ class Receiver final : public Task {
   enum class Entrance : uint8_t { kOpen, kClosing, kClosed };
 
   bool is_called(RunTime now) const noexcept override;
-  // Its links' queues fill a cache, and their delays hide a wait.
-  Nanos cost_of_moving() const noexcept override { return std::chrono::microseconds{200}; }
   RunTime turn(RunTime now) override;
 
   bool is_listening(RunTime now) const noexcept;
   RunTime receive(RunTime now);
   bool read_ring(uint64_t most, RunTime since);
   bool is_far_ahead() const;
-  void enter(const PacketRing::Frame& frame, const RingReader::TimedFrame& timed);
+  void enter(const RingReader::TimedFrame& timed);
   void audit_ring();
   void account_for(const std::vector<RingReader::Loss>& losses) const;
   void transmit(RealHandle packet);

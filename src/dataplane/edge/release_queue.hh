@@ -4,7 +4,6 @@
 #include <deque>
 #include <vector>
 
-#include "base/prefetch.hh"
 #include "dataplane/packet/real_packet.hh"
 
 namespace skein {
@@ -15,7 +14,7 @@ class ReleaseQueue {
  public:
   // The packet is kept for `hold` past its time, and so are those behind it.
   void push(RealHandle packet, Nanos hold) {
-    Held held{packet->time, hold, packet->entry.bytes, std::move(packet)};
+    Held held{packet->time, hold, std::move(packet)};
     if (line_.empty() || line_.back().due <= held.due) return line_.push_back(std::move(held));
     passing_.push_back(std::move(held));
     std::push_heap(passing_.begin(), passing_.end(), is_later);
@@ -25,13 +24,11 @@ class ReleaseQueue {
   RunTime next_release() const { return ready_.empty() ? next_held() : ready_.front()->time; }
 
   // The first `most` or fewer of those that may be released at `now`. The caller removes what it releases.
-  // They have waited for milliseconds, so this starts to bring them back into the cache.
   std::deque<RealHandle>& ready(RunTime now, size_t most) {
     while (ready_.size() < most && !line_.empty() && next_held() <= now) {
-      Held held = pop_held();
-      held.packet->prefetch_fields();
-      prefetch_all(std::span{held.packet->payload.data(), held.bytes});
-      ready_.push_back(std::move(held.packet));
+      ready_.push_back(pop_held());
+      ready_.back()->prefetch_fields();
+      __builtin_prefetch(ready_.back()->payload.data());
     }
     return ready_;
   }
@@ -40,7 +37,6 @@ class ReleaseQueue {
   struct Held {
     RunTime due{};
     Nanos hold{0};
-    uint16_t bytes = 0;
     RealHandle packet;
   };
 
@@ -53,17 +49,17 @@ class ReleaseQueue {
     return first.due + first.hold;
   }
 
-  Held pop_held() {
-    Held held;
+  RealHandle pop_held() {
+    RealHandle packet;
     if (is_passed()) {
       std::pop_heap(passing_.begin(), passing_.end(), is_later);
-      held = std::move(passing_.back());
+      packet = std::move(passing_.back().packet);
       passing_.pop_back();
     } else {
-      held = std::move(line_.front());
+      packet = std::move(line_.front().packet);
       line_.pop_front();
     }
-    return held;
+    return packet;
   }
 
   std::deque<Held> line_;

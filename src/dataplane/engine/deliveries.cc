@@ -2,8 +2,6 @@
 // vector code, so that the digest is written once.
 #include "dataplane/engine/deliveries.hh"
 
-#include "dataplane/engine/demand_meter.hh"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dataplane/engine/deliveries.cc"
 #include <hwy/foreach_target.h>
@@ -59,7 +57,6 @@ Deliveries::Deliveries(Pools& pools, Fates& fates, Nanos slack)
 void Deliveries::run(LatenessMeter& lateness) {
   const RunTime start = wheel_.now();
   wheel_.turn([&](std::span<Packet> due) {
-    if (fates_.demands != nullptr) fates_.demands->deliver(due, start, buffers_);
     HWY_DYNAMIC_DISPATCH(deliver_all)(due, start, &buffers_[0], slack_, fates_, lateness);
   });
 }

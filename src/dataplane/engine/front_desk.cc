@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/huge_array.hh"
-#include "dataplane/exchange/front_cut.hh"
-#include "dataplane/front/missing_gap.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -23,8 +21,6 @@ FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
     reserve_huge(*buckets, count);
     buckets->resize(count);
   }
-  for (unsigned part = 0; part < kFrontParts; ++part)
-    own_parts_ |= front_slab_of(part, my_.slabs) == my_.buckets.worker() ? 1U << part : 0;
 }
 
 void FrontDesk::adopt(const Epoch& epoch) {
@@ -33,6 +29,20 @@ void FrontDesk::adopt(const Epoch& epoch) {
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
   if (epoch.start == epoch.slot->start_without_moves) renumber_links(*epoch.slot);
+  if (epoch.start == epoch.slot->start) note_move(*epoch.slot);
+}
+
+bool FrontDesk::is_disturbed(RunTime time) const {
+  return time < disturbed_until_ || my_.lead.holes.has(time);
+}
+
+// With slack a move changes how long synthetic packets are parked on their way, so links get a burst or a
+// gap. A takeover has its hole.
+void FrontDesk::note_move(const Slot& slot) {
+  constexpr int kMostCrossings = 8;
+  const Nanos slack = my_.network.scenario().background.slack;
+  if (slack > Nanos{0} && slot.moves.gainers != 0 && !my_.lead.holes.has(slot.start))
+    disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
 }
 
 // One that has no backlog has nothing to remember.
@@ -55,49 +65,23 @@ ColdBucket& FrontDesk::cold_link(uint32_t link) {
 
 // A page lies within one epoch, so its packets' columns hold.
 void FrontDesk::open_window() {
-  constexpr size_t kCopiesAhead = 64;
-  const RunTime now = window_start_ = my_.arrivals.now();
-  if (!Feed::starts_page(now)) return fetch_next_page(now);
-  if (my_.outlook != nullptr) my_.outlook->look(now);
+  constexpr size_t kCopiesAhead = 32;
+  const RunTime now = my_.arrivals.now();
+  if (!Feed::starts_page(now)) return;
   Feed& feed = my_.lead.feed;
   for (unsigned worker = 0; worker < feed.workers(); ++worker) {
     const Feed::Page& page = feed.page(worker, now);
-    for (const BucketSummary& summary : page.summaries)
-      my_.network.is_satellite(summary.from) ? take(summary, now)
-                                             : (void)of_uplinks_.emplace_back(now, summary);
+    for (const BucketSummary& summary : page.summaries) take(summary, now);
     for (const Copy& copy : page.copies) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy));
-      if ((own_parts_ >> copy.part & 1) == 0) continue;
+      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy), 0, 0);
       if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
         my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
     }
   }
 }
 
-void FrontDesk::open_gateways_window(RunTime start) {
-  for (; !of_uplinks_.empty() && of_uplinks_.front().first <= start; of_uplinks_.pop_front())
-    take(of_uplinks_.front().second, of_uplinks_.front().first);
-}
-
-// Pages were written a lead ago, so no cache has them. Their heads are fetched first, and then their starts.
-void FrontDesk::fetch_next_page(RunTime now) {
-  constexpr size_t kFirstCopies = 64;
-  Feed& feed = my_.lead.feed;
-  const Nanos left = Feed::kPageSpan - now.time_since_epoch() % Feed::kPageSpan;
-  if (left > 2 * kWindow || feed.written_until() <= now + left) return;
-  for (unsigned worker = 0; worker < feed.workers(); ++worker) {
-    const Feed::Page& page = feed.page(worker, now + left);
-    __builtin_prefetch(&page);
-    for (size_t at = 0; left == kWindow && at < std::min(page.copies.size(), kFirstCopies); at += 2)
-      __builtin_prefetch(&page.copies[at]);
-  }
-}
-
-// A whole queue may come at the slot's first instant. Its link spreads it out, so it gets its budgets a hop
-// later.
 void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
-  const RunTime start = epoch_->slot->start_without_moves;
-  if (window_start == start || window_start >= start + kLongestFlight) return;
+  if (window_start >= epoch_->slot->start_without_moves + kLongestFlight) return;
   for (Packet& packet : due) {
     if (HopBudget::is_lifted(packet.course))
       packet.course = HopBudget::limit(packet.course, budget_.hops_for(packet.course));
@@ -105,34 +89,20 @@ void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start)
 }
 
 void FrontDesk::close_window(RunTime now) {
-  if (Feed::starts_page(now)) my_.pairs.note_run(my_.buckets.worker(), now);
+  if (!Feed::starts_page(now) || (!sightings_.empty() && !my_.lead.plan.try_to_learn(sightings_))) return;
+  sightings_.clear();
+  my_.lead.feed.note_read(now);
 }
 
 void FrontDesk::take(const BucketSummary& summary, RunTime now) {
   const auto [from, to, busy_until] = summary;
-  if (!my_.buckets.runs(*epoch_->slot, keeper_of_bucket(my_.network, from, to))) return;
   const uint32_t link = from == to ? kNoSuchLink : epoch_->slot->find_link(from, to);
   if (from != to && link == kNoSuchLink) return;
   my_.buckets.bring_up_to_date(from);
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
-  const bool is_own = from == to;
-  if ((is_own ? hot_->satellites[index_of(from)] : hot_->links[link]) != 0) {
-    own = std::max(own, busy_until);
-    return;
-  }
-  ColdBucket& cold = is_own ? cold_satellites_[index_of(from)] : cold_link(link);
-  const TickTime start = is_own ? now : my_.buckets.start_of_links(from, now);
-  const Ticks backlog = busy_until - now;
-  if (backlog > kNoticeableWait &&
-      std::ranges::binary_search(hot_->followed,
-                                 is_own ? index_of(from) : bucket_of_link(my_.network, link))) {
-    const float load = is_own ? hot_->satellite_loads[index_of(from)] : hot_->link_loads[link];
-    own = std::max(own, cold.follow(start, backlog, load, my_.buckets.limiter_between(from, to)));
-  } else {
-    own = std::max(own, start + backlog);
-    cold.doubt(start);
-  }
+  own = std::max(own, busy_until);
+  (from == to ? cold_satellites_[index_of(from)] : cold_link(link)).note_summary(now);
 }
 
 void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys) {
@@ -147,7 +117,6 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   for (const Packet* const packet : std::span{real_.begin(), end}) {
     const uint32_t router = index_of(packet->course.node());
     __builtin_prefetch(&keys.real[packet->buffer()], 1);
-    if (packet->course.hops() <= 1) __builtin_prefetch(&keys.real[packet->buffer()].is_metered, 1);
     prefetch_port(slot, packet->course.node(), packet->course.column());
     fetch(slot.first_link[router], my_.buckets.routers()[router], my_.real_counts[router]);
     if (router >= cold_satellites_.size()) continue;
@@ -164,14 +133,14 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   }
 }
 
-void FrontDesk::note_entry(RealPacket& packet, RunTime reached) {
+void FrontDesk::before_router(RealPacket& packet, Course course, RunTime reached) {
+  const NodeId router = course.node();
   const Entry& entry = packet.entry;
-  if (!std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) && entry.from != entry.to)
-    my_.pairs.note(my_.buckets.worker(), window_start_,
-                   {reached, entry.id, {entry.from, entry.to}, entry.bytes});
-}
-
-void FrontDesk::before_router(NodeId router, RunTime reached) {
+  if (course.hops() <= 1 && !std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
+      entry.from != entry.to) {
+    if (const std::optional<PairRate> seen = pairs_.count({entry.from, entry.to}, entry.bytes, reached))
+      sightings_.push_back({reached, *seen});
+  }
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   TickTime& busy_until = my_.buckets.routers()[number].busy_until;
@@ -186,7 +155,7 @@ void FrontDesk::before_link(uint32_t link, TickTime enters) {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
-  note_rough(packet, my_.lead.holes.has(reached));
+  note_rough(packet, is_disturbed(reached));
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   note_rough(packet, std::ranges::binary_search(hot_->shed, number));
@@ -202,8 +171,7 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
-  note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
-  note_rough(packet, lacks_gap(my_.network, *epoch_->slot, *hot_, packet.entry, from));
+  note_rough(packet, is_disturbed(my_.arrivals.now()));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {

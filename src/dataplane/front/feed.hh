@@ -15,15 +15,13 @@ struct Copy {
   Course course;  // With its time in its window, and its HopBudget.
   NodeId to{};
   uint16_t bytes = 0;
-  uint8_t window = 0;  // Counted from its page's start.
-  uint8_t part = 0;    // Of the satellite that runs its router: see front_cut.hh.
+  uint16_t window = 0;  // Counted from its page's start.
 };
 
-// A cold bucket that has a noticeable backlog in the background, or one that turns hot. With `from` as `to`,
-// a satellite's own.
+// A cold bucket that has a noticeable backlog in the background. With `from` as `to`, a satellite's own.
 struct BucketSummary {
   NodeId from{}, to{};
-  TickTime busy_until{};  // For a cold link, as if its satellite's bucket had no backlog.
+  TickTime busy_until{};
 };
 
 inline constexpr Nanos kSummaryEvery = std::chrono::milliseconds{10};

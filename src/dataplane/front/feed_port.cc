@@ -136,17 +136,15 @@ bool FeedPort::read(HostId from, std::string_view letter) {
 
 bool FeedPort::read_pages(HostId from, RunTime time, std::string_view pages) {
   Feed& feed = lead_.feed;
-  Peer& peer = peers_[index_of(from)];
-  if (time != peer.heard_of || time >= feed.horizon()) return false;
+  RunTime& heard_of = peers_[index_of(from)].heard_of;
+  if (time != heard_of || time >= feed.horizon()) return false;
   const unsigned writer = lead_.writer_for(from);
   Feed::Page& page = feed.page(writer, time);
   erase_page(page);
-  lead_.spares.renew(page.copies, peer.last_copies + peer.last_copies / 8);
   while (!pages.empty()) {
     if (!take_page(pages, setup_, page)) return false;
   }
-  peer.last_copies = page.copies.size();
-  feed.note_written(writer, peer.heard_of += Feed::kPageSpan);
+  feed.note_written(writer, heard_of += Feed::kPageSpan);
   return true;
 }
 

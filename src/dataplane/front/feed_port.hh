@@ -44,8 +44,7 @@ class FeedPort final : public PeerPort {
     size_t sent = 0;                 // Of `unsent`.
     std::atomic<RunTime> told_of{};  // The pages before this, or this progress.
     size_t sightings_told = 0;
-    RunTime heard_of{};      // Its pages before this.
-    size_t last_copies = 0;  // On the last of them.
+    RunTime heard_of{};  // Its pages before this.
   };
 
   bool is_front() const { return self_ == front_; }

@@ -18,14 +18,12 @@ class HopBudget {
   // From its router up to its last hot bucket, or kMaxHops if it is to go to its end.
   uint32_t hops_for(Course course) {
     if (!knows_ends_) return kMaxHops;
-    const uint64_t key = key_for(course);
-    uint64_t& known = place_of(key);
+    const uint64_t key = uint64_t{index_of(course.node())} << Course::kIndexBits | course.column();
+    uint64_t& known = known_[key * 0x9e3779b97f4a7c15 >> (64 - kPlaceBits)];
     if (known >> 8 != key || known == 0) [[unlikely]]
       known = key << 8 | hops_from(course.node(), course.column());
     return known & 255;
   }
-
-  void prefetch(Course course) { __builtin_prefetch(&place_of(key_for(course))); }
 
   static Course limit(Course course, uint32_t hops) {
     if (course.hops() + hops < kMaxHops) course.set_hops(kMaxHops - hops);
@@ -40,10 +38,6 @@ class HopBudget {
  private:
   static constexpr int kPlaceBits = 15;
 
-  static uint64_t key_for(Course course) {
-    return uint64_t{index_of(course.node())} << Course::kIndexBits | course.column();
-  }
-  uint64_t& place_of(uint64_t key) { return known_[key * 0x9e3779b97f4a7c15 >> (64 - kPlaceBits)]; }
   uint32_t hops_from(NodeId router, uint32_t column) const;
 
   const bool applies_;

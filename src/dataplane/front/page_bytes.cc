@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "base/bytes.hh"
-#include "dataplane/exchange/front_cut.hh"
 
 namespace skein {
 namespace {
@@ -24,13 +23,11 @@ bool is_sound(const Copy& copy, const EngineSetup& setup) {
   const Network& network = setup.network;
   return network.is_router(copy.course.node()) && copy.course.offset_ns() < kWindow.count() &&
          index_of(copy.to) < network.routers() + network.terminals() &&
-         copy.identity.flow < setup.demand.flow_count() && copy.window * kWindow < Feed::kPageSpan &&
-         copy.part < kFrontParts;
+         copy.identity.flow < setup.demand.flow_count() && copy.window * kWindow < Feed::kPageSpan;
 }
 
 bool is_sound(const BucketSummary& summary, const EngineSetup& setup) {
-  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to) &&
-         setup.network.is_satellite(std::min(summary.from, summary.to));
+  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to);
 }
 
 // A copy's numbers. Each goes in as few bits as its range on the page needs, which about halves the feed.
@@ -45,7 +42,6 @@ enum Number : uint8_t {
   kWindowOfPage,
   kTo,
   kBytes,
-  kPart,
   kNumbers
 };
 using Numbers = std::array<uint64_t, kNumbers>;
@@ -53,7 +49,7 @@ using Widths = std::array<uint8_t, kNumbers>;
 constexpr int kWidest = 56;  // So that any number lies within one word that starts at a byte.
 
 Numbers numbers_of(const Copy& copy) {
-  const auto& [identity, course, to, bytes, window, part] = copy;
+  const auto& [identity, course, to, bytes, window] = copy;
   return {static_cast<uint64_t>(to_ns(identity.born)),
           identity.flow,
           identity.word,
@@ -63,8 +59,7 @@ Numbers numbers_of(const Copy& copy) {
           course.offset_ns(),
           window,
           index_of(to),
-          bytes,
-          part};
+          bytes};
 }
 
 Copy copy_of(const Numbers& numbers) {
@@ -78,8 +73,7 @@ Copy copy_of(const Numbers& numbers) {
           course,
           NodeId{at(kTo)},
           static_cast<uint16_t>(at(kBytes)),
-          static_cast<uint8_t>(at(kWindowOfPage)),
-          static_cast<uint8_t>(at(kPart))};
+          static_cast<uint16_t>(at(kWindowOfPage))};
 }
 
 // With a word to spare at the end.

@@ -7,14 +7,11 @@
 #include <net/if_arp.h>
 #include <sys/mman.h>
 
-#include <algorithm>
-#include <climits>
 #include <cstring>
 
 #include "apps/sandbox/spec.hh"
 #include "dataplane/io/offloads.hh"
 #include "dataplane/io/socket_option.hh"
-#include "dataplane/io/wire_frames.hh"
 #include "dataplane/packet/ip_packet.hh"
 #include "dataplane/packet/real_packet.hh"
 
@@ -78,42 +75,15 @@ std::string_view ip_packet_in(std::string_view frame) {
   return is_ip ? packet : std::string_view{};
 }
 
-// It had `bytes` as it was sent.
-void set_contents(PacketRing::Frame& frame, std::string_view ethernet, size_t bytes) {
-  const std::string_view packet = ip_packet_in(ethernet);
-  const std::optional<size_t> unpadded = size_without_padding(packet, bytes - ETH_HLEN);
-  frame.packet = packet.substr(0, unpadded.value_or(0));
-  frame.bytes = unpadded.value_or(bytes - ETH_HLEN);
-  frame.ethernet = ethernet;
-}
-
-// The kernel doubles what it is asked for.
-bool make_room_in(const FileDescriptor& socket, uint64_t most_bytes) {
-  const int wanted = static_cast<int>(std::min<uint64_t>(most_bytes, INT_MAX) / 2);
-  if (::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &wanted, sizeof wanted) != 0)
-    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, wanted);
-  int given = 0;
-  socklen_t size = sizeof given;
-  return ::getsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &given, &size) == 0 && given / 2 >= wanted;
-}
-
 }  // namespace
-
-bool PacketRing::can_take_uncut(uint64_t most_bytes) {
-  return make_room_in({::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"}, most_bytes);
-}
 
 PacketRing::PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping,
                        int epilogues_file)
     : socket_(with_ring(std::move(socket), share, stations)),
       spill_file_(make_spill_file()),
       ring_(socket_.get(), spill_file_.get()),
-      tally_(*new (&ring_.tally()) SharedRing::Tally{::getpid(), keeping.most_bytes, keeping.takes_uncut}),
-      keeper_(std::in_place, socket_.get(), spill_file_.get(), epilogues_file, keeping.cores) {
-  if (!keeping.takes_uncut) return;
-  make_room_in(socket_, keeping.most_bytes);
-  set_socket_option(socket_, SOL_PACKET, PACKET_COPY_THRESH, 1);
-}
+      tally_(*new (&ring_.tally()) SharedRing::Tally{::getpid(), keeping.most_bytes}),
+      keeper_(std::in_place, socket_.get(), spill_file_.get(), epilogues_file, keeping.cores) {}
 
 PacketRing::PacketRing(FileDescriptor socket, FileDescriptor spill_file)
     : socket_(std::move(socket)),
@@ -176,62 +146,34 @@ std::string_view PacketRing::take_spilled(size_t count) {
   return std::string_view{spilled_}.substr(std::exchange(spilled_at_, spilled_at_ + count), count);
 }
 
-const std::optional<PacketRing::Frame>& PacketRing::peek() {
-  if (!frame_ && fetch()) frame_ = read_oldest();
-  return frame_;
-}
-
-PacketRing::Frame PacketRing::read_oldest() {
-  char* const slot = oldest_.bytes.data();
-  const auto& header = *reinterpret_cast<const tpacket2_hdr*>(slot);
-  const auto& source = *reinterpret_cast<const sockaddr_ll*>(slot + TPACKET_ALIGN(sizeof header));
+std::optional<PacketRing::Frame> PacketRing::peek() {
+  has_oldest_ = has_oldest_ || fetch();
+  if (!has_oldest_) return std::nullopt;
+  char* const frame = oldest_.bytes.data();
+  const auto& header = *reinterpret_cast<const tpacket2_hdr*>(frame);
+  const auto& source = *reinterpret_cast<const sockaddr_ll*>(frame + TPACKET_ALIGN(sizeof header));
   const auto stamp = std::chrono::seconds{header.tp_sec} + std::chrono::nanoseconds{header.tp_nsec};
-  Frame frame{static_cast<uint32_t>(source.sll_ifindex - kFirstHubInterface),
-              std::chrono::system_clock::time_point{stamp}};
-  std::span<char> ethernet{slot + header.tp_mac, header.tp_snaplen};
-  std::memcpy(&frame.offloads, ethernet.data() - sizeof frame.offloads, sizeof frame.offloads);
-  if (!tally_.takes_uncut) {
-    frame.offloads.segment_type = 0;
-  } else if (header.tp_snaplen < header.tp_len) {
-    const bool is_in_socket = keeper_ && (header.tp_status & TP_STATUS_COPY) != 0;
-    frame.lacks_payload = !read_whole({ethernet.data(), ethernet.size()}, header.tp_len, is_in_socket);
-    ethernet = std::span{whole_}.subspan(sizeof(Offloads), header.tp_len);
+  const std::span<char> ethernet{frame + header.tp_mac, header.tp_snaplen};
+  Offloads offloads;
+  char* const stored_offloads = ethernet.data() - sizeof offloads;
+  std::memcpy(&offloads, stored_offloads, sizeof offloads);
+  if ((offloads.flags & Offloads::kNeedsChecksum) != 0) {
+    finish_checksum(ethernet, offloads);
+    *stored_offloads = 0;  // So that a second peek() does not finish the checksum again.
   }
-  if (frame.offloads.segment_type == 0 && (frame.offloads.flags & Offloads::kNeedsChecksum) != 0)
-    finish_checksum(ethernet, frame.offloads);
-  set_contents(frame, {ethernet.data(), ethernet.size()}, header.tp_len);
-  return frame;
-}
-
-// The socket has them in the ring's order. A keeper cannot know whether its reader had taken the first, and
-// needs only headers.
-bool PacketRing::read_whole(std::string_view start, size_t bytes, bool is_in_socket) {
-  const size_t size = sizeof(Offloads) + bytes;
-  if (whole_.size() < size) whole_.resize(size);
-  if (!is_in_socket) {
-    std::ranges::fill(whole_, 0);
-    start.copy(&whole_[sizeof(Offloads)], start.size());
-    return false;
-  }
-  const ssize_t got = ::recv(socket_.get(), whole_.data(), size, MSG_DONTWAIT | MSG_TRUNC);
-  ensure(std::cmp_equal(check_call(got, "read a large frame"), size), "a large frame waits in its socket");
-  return true;
-}
-
-// One that cannot be cut is too big.
-void PacketRing::Frame::cut(const std::function<void(const Frame&)>& take) const {
-  if (offloads.segment_type == 0) return take(*this);
-  Frame segment = *this;
-  const bool is_cut = cut_into_segments(ethernet, offloads, [&](std::string_view on_wire) {
-    set_contents(segment, on_wire, on_wire.size());
-    take(segment);
-  });
-  if (!is_cut) take(*this);
+  const std::string_view packet = ip_packet_in({ethernet.data(), ethernet.size()});
+  const size_t in_frame = header.tp_len - ETH_HLEN;
+  const std::optional<size_t> bytes = size_without_padding(packet, in_frame);
+  return Frame{static_cast<uint32_t>(source.sll_ifindex - kFirstHubInterface),
+               std::chrono::system_clock::time_point{stamp},
+               packet.substr(0, bytes.value_or(0)),
+               bytes.value_or(in_frame),
+               {ethernet.data(), ethernet.size()}};
 }
 
 // Freeing slots is left to the keeper unless that is held up, since a pause in the middle would block it.
 void PacketRing::pop() noexcept {
-  frame_.reset();
+  has_oldest_ = false;
   tally_.taken.store(++next_, std::memory_order_release);
   if (next_ >= tally_.freed + SharedRing::kSlots / 2) ring_.free_before(next_);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,22 +30,12 @@ class PacketRing {
     std::string_view packet;                      // With its checksums finished. Empty if it is not IP.
     size_t bytes = 0;                             // As sent. Past kMtu, `packet` is only its start.
     std::string_view ethernet;                    // From that header on, whatever it holds.
-    Offloads offloads;
-    bool lacks_payload = false;  // It is uncut, and zeros stand in for most of it.
-
-    // Gives `take` each frame that a wire would carry: this one, or its segments.
-    void cut(const std::function<void(const Frame&)>& take) const;
   };
 
   struct Keeping {
     Cores cores;
-    uint64_t most_bytes = 0;   // Of frames that wait outside the ring.
-    bool takes_uncut = false;  // Requires can_take_uncut().
+    uint64_t most_bytes = 0;  // Of frames that wait outside the ring.
   };
-
-  // A frame that is larger than a slot has its start in the ring, and waits whole in the socket. The kernel
-  // lets a socket hold enough for a stall only if root asks, or net.core.rmem_max is raised far.
-  static bool can_take_uncut(uint64_t most_bytes);
 
   PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping,
              int epilogues_file);
@@ -60,7 +49,7 @@ class PacketRing {
   // No more frames than this are waiting.
   uint64_t most_waiting() const noexcept;
   // The oldest frame, valid until pop().
-  const std::optional<Frame>& peek();
+  std::optional<Frame> peek();
   uint64_t oldest_number() const noexcept { return next_; }
   void pop() noexcept;
   // How many frames have found the ring full since the last call.
@@ -70,8 +59,6 @@ class PacketRing {
   bool has_come(uint64_t number) const noexcept;
   bool fetch();
   void fetch_spilled();
-  Frame read_oldest();
-  bool read_whole(std::string_view start, size_t bytes, bool is_in_socket);
   std::string_view take_spilled(size_t count);
 
   FileDescriptor socket_, spill_file_;
@@ -80,9 +67,8 @@ class PacketRing {
   std::optional<RingKeeper> keeper_;
   uint64_t next_ = 0;  // The oldest frame's number.
   SharedRing::Slot oldest_{};
-  std::optional<Frame> frame_;  // What that holds, once it has been read.
-  std::string whole_;           // If it is larger than a slot.
-  std::string spilled_;         // Read from the file, and used up to `spilled_at_`.
+  bool has_oldest_ = false;
+  std::string spilled_;  // Read from the file, and used up to `spilled_at_`.
   size_t spilled_at_ = 0;
   uint64_t spilled_end_ = SharedRing::kFirstSpilled;  // In the file.
 };

@@ -19,12 +19,12 @@ std::optional<RingReader::TimedFrame> RingReader::next(RunTime since) {
     seen_ = ring_.count_waiting(kFramesPerReading);
     compared_ = compare_clocks();
   }
-  if (seen_ == 0 || !ring_.peek()) {
+  const std::optional<PacketRing::Frame> frame = seen_ > 0 ? ring_.peek() : std::nullopt;
+  if (!frame) {
     stamps_.start_afresh();
     watermark_ = std::max(watermark_, since);
     return std::nullopt;
   }
-  const std::optional<PacketRing::Frame>& frame = ring_.peek();
   --seen_;
   const RunTime stamp = std::max(std::min(stamps_.to_run_time(frame->stamp), compared_), RunTime{});
   watermark_ = std::max(watermark_, stamp);

@@ -23,8 +23,8 @@ size_t bytes_in(const char* slot) {
 
 }  // namespace
 
-SharedRing::Tally::Tally(pid_t readers_id, uint64_t most_bytes, bool uncut)
-    : reader(readers_id), most_spilled_bytes(most_bytes), takes_uncut(uncut) {
+SharedRing::Tally::Tally(pid_t readers_id, uint64_t most_bytes)
+    : reader(readers_id), most_spilled_bytes(most_bytes) {
   pthread_mutexattr_t kind{};
   ::pthread_mutexattr_init(&kind);
   ::pthread_mutexattr_setpshared(&kind, PTHREAD_PROCESS_SHARED);
@@ -58,9 +58,7 @@ bool SharedRing::has_come(uint64_t number) const noexcept {
 size_t SharedRing::copy(uint64_t number, Slot& into) const noexcept {
   const char* const slot = slot_of(number);
   const size_t size = bytes_in(slot);
-  // GCC would copy a size that it knows to be this small with `rep movsq`, which is slow on cold lines.
-  void* (*volatile const library_copy)(void*, const void*, size_t) = std::memcpy;
-  library_copy(into.bytes.data(), slot, size);
+  std::memcpy(into.bytes.data(), slot, size);
   return size;
 }
 

@@ -33,11 +33,10 @@ class SharedRing {
 
   // The spill file starts with this. From kFirstSpilled on it has frames: each a Spilled, and its bytes.
   struct Tally {
-    Tally(pid_t readers_id, uint64_t most_bytes, bool uncut = false);
+    Tally(pid_t readers_id, uint64_t most_bytes);
 
     pid_t reader = 0;
     uint64_t most_spilled_bytes = 0;  // That may be unread.
-    bool takes_uncut = false;
 
     alignas(64) std::atomic<uint64_t> taken{0};  // By the reader.
     std::atomic<uint64_t> spill_read{kFirstSpilled};

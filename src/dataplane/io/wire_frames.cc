@@ -163,14 +163,11 @@ void finish_any_checksum(std::span<char> frame, const Offloads& offloads) {
 bool put_on_wire(std::span<char> frame, const Offloads& offloads,
                  const std::function<void(std::string_view)>& sink) {
   const std::string_view whole{frame.data(), frame.size()};
-  if (offloads.segment_type != 0) return cut_into_segments(whole, offloads, sink);
-  if ((offloads.flags & Offloads::kNeedsChecksum) != 0) finish_any_checksum(frame, offloads);
-  sink(whole);
-  return true;
-}
-
-bool cut_into_segments(std::string_view whole, const Offloads& offloads,
-                       const std::function<void(std::string_view)>& sink) {
+  if (offloads.segment_type == 0) {
+    if ((offloads.flags & Offloads::kNeedsChecksum) != 0) finish_any_checksum(frame, offloads);
+    sink(whole);
+    return true;
+  }
   const std::vector<WireHeader> headers = headers_to_cut(whole, offloads);
   const size_t step = offloads.segment_bytes;
   if (headers.empty() || step == 0) return false;

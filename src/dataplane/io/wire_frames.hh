@@ -11,8 +11,5 @@ namespace skein {
 // also inside one tunnel over UDP, GRE or IP. False, with nothing passed on, if it cannot.
 bool put_on_wire(std::span<char> frame, const Offloads& offloads,
                  const std::function<void(std::string_view)>& sink);
-// The same for one that has a `segment_type`.
-bool cut_into_segments(std::string_view whole, const Offloads& offloads,
-                       const std::function<void(std::string_view)>& sink);
 
 }  // namespace skein

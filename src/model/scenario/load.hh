@@ -25,8 +25,6 @@ struct Overrides {
   std::string congestion_control;
   // Keys of [background] that have options of their own, such as --sample. They count as the last `sets`.
   std::map<std::string, std::string> background;
-  // If not, a sample that lists no pairs is given an empty list.
-  bool has_real_packets = true;
 };
 
 struct LoadedScenario {

@@ -3,7 +3,6 @@
 #include "model/scenario/read_lead.hh"
 #include "model/scenario/read_slack.hh"
 #include "model/scenario/reading.hh"
-#include "model/scenario/talking_pairs.hh"
 
 namespace skein {
 
@@ -11,20 +10,9 @@ void read_background(Reading& reading) {
   if (!reading.top.has("background")) return;
   Section& section = reading.top.table("background", {"sample", "lead", "hot", "pairs", "slack", "cuts"});
   Background& background = reading.scenario.background;
-  const bool has_sample = section.has("sample");
   background.sample = section.number("sample", Background::kLeastSample, 1, 1);
   read_lead(section, background);
-  if (has_sample && !section.has("lead") && section.has("hot"))
-    background.hot = section.quantity("hot", kShares, "80 %");
-  if ((has_sample || section.has("lead")) && section.has("pairs")) {
-    read_talking_pairs(reading, section);
-  } else if (background.sample < 1 && reading.scenario.waivers.follows(Rule::kLikelyPairs)) {
-    if (reading.has_real_packets) {
-      reading.scenario.talking_pairs = likely_pairs(reading.scenario);
-    } else if (!likely_pairs(reading.scenario).empty()) {
-      section.resolve("pairs", "[]");
-    }
-  }
+  read_talking_pairs(reading, section);
   read_slack(reading, section);
 }
 

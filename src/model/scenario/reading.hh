@@ -47,7 +47,6 @@ struct Reading {
   double scale = 1;
   std::string congestion_control;  // See Overrides.
   Scenario scenario;
-  bool has_real_packets = true;  // See Overrides.
   // Their times are settled once all events are read.
   Section *time = nullptr, *handover = nullptr, *routing = nullptr;
   std::vector<Section*> events;
@@ -128,9 +127,6 @@ std::vector<ListedGateway> read_sites(Reading& reading, Section& section);
 LatLon read_place(Section& section);
 // Refuses `key` if it brings satellites and gateways past their limit.
 void count_routers(Reading& reading, size_t more, const Section& section, std::string_view key);
-
-inline constexpr std::string_view kNoGateways =
-    R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
 
 inline constexpr Range kRunTimes{Dimension::kTime, "0 s", "24 h"};
 inline constexpr Range kDelays{Dimension::kTime, "0 s", "10 s"};

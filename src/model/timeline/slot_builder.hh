@@ -19,7 +19,6 @@ struct BuildOptions {
   // See TimelineOptions.
   std::vector<HostId> host_of_satellite;
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
-  std::function<std::shared_ptr<const WholeFlows>(const Slot&)> choose_whole_flows;
   std::optional<RouteShare> route_share;
   // If set, routes lead to this node alone.
   NodeId only_to = kNoNode;

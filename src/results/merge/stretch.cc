@@ -8,8 +8,7 @@ namespace skein {
 namespace {
 
 // A Part keeps only their keys.
-constexpr Kinds kOnlyInTables =
-    kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads, DemandRows>;
+constexpr Kinds kOnlyInTables = kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads>;
 
 void raise_entry(LastEntries& entries, NodeId node, RunTime sent) {
   RunTime& last = entries.at({node}, sent);

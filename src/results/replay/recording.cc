@@ -66,8 +66,7 @@ RunFacts::RunFacts(const fs::path& folder) try {
   const auto& counts = summary.at("synthetic");
   synthetic.offered = counts.at("offered");
   synthetic.lost = synthetic.offered - counts.at("delivered").get<uint64_t>();
-  const auto& delay = counts.at(counts.contains("rough_delay_ns") ? "rough_delay_ns" : "mean_delay_ns");
-  if (!delay.is_null() && synthetic.lost < synthetic.offered)
+  if (const auto& delay = counts.at("mean_delay_ns"); !delay.is_null() && synthetic.lost < synthetic.offered)
     synthetic.mean_delay = Nanos{delay.get<int64_t>()};
   synthetic.is_mixed = counts.contains("mixed");
   digest = counts.at("digest");

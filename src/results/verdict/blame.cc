@@ -177,10 +177,11 @@ class Inquiry {
   static constexpr uint64_t kRealCost = 30;
   bool is_mostly_real() const { return kRealCost * totals_.real.offered > totals_.synthetic.offered; }
 
-  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its front and its feed take
-  // about a fifth of the cores: journal/a-front-with-room.md.
+  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its one thread for real
+  // hops is full at about 400,000 packets a second: journal/a-light-front.md.
   bool lead_would_help(Cause cause, const HostFacts& host) const {
-    constexpr double kMostLoad = 0.8;
+    constexpr double kMostLoad = 0.8, kMostRealPerS = 100e3;
+    if (static_cast<double>(totals_.real.offered) > kMostRealPerS * to_seconds(host.waits.span)) return false;
     return header_.allows_lead && !header_.background.has_lead() && totals_.real.offered > 0 &&
            !is_mostly_real() && host.waits.mean_load < kMostLoad &&
            (cause == Cause::kLoad || cause == Cause::kStalls || cause == Cause::kHypervisor);
@@ -204,13 +205,9 @@ class Inquiry {
     const double present = header_.background.sample;
     if (header_.background.has_lead())
       return how +
-             " With a lead, the front forwards the real packets and the background that they meet: add "
-             "cores, raise "
+             " With a lead, one thread forwards the real packets and the background that they meet: raise "
              "`background.hot`, or try a sample in place of the lead.";
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
-    // How much would run whole for their sake follows from the routes.
-    if (totals_.real.offered > 0)
-      return how + " Add cores or hosts, or ask `skein check` for a sample that fits.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
                              std::max(header_.least_sample, present * kEasyLoad / need));
   }
@@ -241,7 +238,6 @@ class Inquiry {
       case Cause::kNetwork:
       case Cause::kRough:
       case Cause::kLumps:
-      case Cause::kSlack:
         break;
     }
     return "because its packets were slow to reach the others. Leave it out.";
@@ -285,8 +281,8 @@ class Inquiry {
 }  // namespace
 
 std::string_view name_of(Cause cause) {
-  return std::array<std::string_view, 10>{"hypervisor", "load",         "stalls", "edge",  "link_state",
-                                          "network",    "applications", "rough",  "lumps", "slack"}
+  return std::array<std::string_view, 9>{"hypervisor", "load",         "stalls", "edge", "link_state",
+                                         "network",    "applications", "rough",  "lumps"}
       .at(index_of(cause));
 }
 

@@ -18,8 +18,7 @@ struct Blame {
     kNetwork,
     kApplications,
     kRough,
-    kLumps,
-    kSlack
+    kLumps
   };
 
   Cause cause = Cause::kStalls;

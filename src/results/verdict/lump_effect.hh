@@ -21,8 +21,6 @@ struct LumpEffect {
   double of_limit() const;
 };
 
-std::string remedy_for(const LumpEffect& effect, double sample);
-
 // Worst first.
 std::vector<LumpEffect> lump_effects(const RunHeader& header, const Evidence& evidence,
                                      uint64_t synthetic_packets);

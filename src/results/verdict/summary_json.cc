@@ -156,13 +156,6 @@ void add_counts(Json& json, const Summary& summary) {
   if (summary.part_format > 8 && summary.hosts.size() > 1)
     json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
-  if (totals.synthetic_displaced > 0) json["synthetic"]["displaced"] = totals.synthetic_displaced;
-  // Parking shifts flows against each other, which changes a nearly full queue's wait. No count bounds that.
-  if (summary.part_format > 9 && summary.background.has_slack() && summary.hosts.size() > 1) {
-    Json& synthetic = json["synthetic"];
-    synthetic["rough_delay_ns"] = Json(synthetic["mean_delay_ns"]);
-    synthetic["mean_delay_ns"] = nullptr;
-  }
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},

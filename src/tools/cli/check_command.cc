@@ -51,7 +51,6 @@ class CheckCommand final : public Command {
   ExitStatus run() override {
     if (!given_.out.empty()) try_result_folder(given_.out);
     given_.view.check();
-    given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
     const ScenarioFile file(given_.scenario.file);
     auto [scenario, bundle] = file.load(given_.scenario.overrides);
     refuse_impossible_checks(scenario);

@@ -43,7 +43,6 @@ class ClusterCommand final : public Command {
     up_->add_option("--accounted", accounted_)->group("");
     up_->add_flag("--joining", arrival_.is_joining)->group("");
     up_->add_flag("--heir", arrival_.is_heir)->group("");
-    up_->add_flag("--verify", verifies_, "Have every host read its whole store, and replace what is damaged");
     up_->add_option("--ssh", shell_.ssh, "How to reach other machines")
         ->type_name("COMMAND")
         ->capture_default_str();
@@ -74,7 +73,7 @@ class ClusterCommand final : public Command {
     if (!here_.empty()) return up_here(cluster, cluster[cluster.find(here_)]);
     note_keys(cluster);
     note_try(cluster);
-    const auto [hosts_up, trouble] = bring_up(HostDirectory(cluster), shell_, verifies_);
+    const auto [hosts_up, trouble] = bring_up(HostDirectory(cluster), shell_);
     if (trouble.empty()) forget_tries(cluster);
     warn(trouble);
     fmt::print("{} up; use --cluster {}\n",
@@ -119,7 +118,7 @@ class ClusterCommand final : public Command {
   Arrival arrival_;
   unsigned hosts_ = 0;
   std::string here_;
-  bool carries_over_ = false, verifies_ = false;
+  bool carries_over_ = false;
   RemoteShell shell_;
 };
 

@@ -40,7 +40,6 @@ class RunCommand final : public Command {
 
   ExitStatus run() override {
     if (!given_.options.offline) given_.scenario.overrides.congestion_control = default_congestion_control();
-    given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
     auto [scenario, bundle] = given_.scenario.load_and_warn();
     RunJudgement judgement(scenario, given_.strict);
     if (!scenario.events.empty()) check_against_sky(scenario);

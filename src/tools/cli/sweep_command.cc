@@ -52,7 +52,6 @@ class SweepCommand final : public Command {
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
     if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
-    scenario_.overrides.has_real_packets = !request_.options.offline;
     std::optional<unsigned> hosts;
     if (request_.hosts > 0 || request_.cluster.empty()) hosts = std::max(request_.hosts, 1U);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
@@ -62,7 +61,7 @@ class SweepCommand final : public Command {
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
-    const Jobs jobs = make_jobs(plan, request_);
+    const std::vector<Job> jobs = make_jobs(plan, request_);
     const SweepFolder folder(out_);
     Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));

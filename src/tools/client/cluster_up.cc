@@ -89,7 +89,6 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
 struct Followed {
   std::vector<std::string> trouble;
   bool is_handed_over = false;
-  std::vector<std::unique_ptr<HostHold>> holds;  // So that no host restarts while it is being asked.
 };
 
 // No host is stopped for a restart while one that has left the file still has something to hand over.
@@ -113,13 +112,11 @@ Followed follow_the_file(const HostDirectory& directory, const HostCensus& censu
       return {trouble};
     }
   }
-  std::vector<std::unique_ptr<HostHold>> holds(directory.size());
   const auto restart = [&](size_t host) {
-    if (census.setup(host) || trouble.empty())
-      holds[host] = restart_host_if_outdated(directory, host, census, shell);
+    if (census.setup(host) || trouble.empty()) restart_host_if_outdated(directory, host, census, shell);
   };
   std::ranges::move(step_each_host(directory.size(), restart), std::back_inserter(trouble));
-  return {trouble, true, std::move(holds)};
+  return {trouble, true};
 }
 
 }  // namespace
@@ -140,7 +137,7 @@ HostSpec parse_host(const std::string& text, size_t position) {
           .data = name};
 }
 
-UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell, bool verifies) {
+UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
   const HostCensus census(directory);
   for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
@@ -151,7 +148,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell, bool
   const auto add = [&](std::vector<std::string> lines) {
     std::ranges::move(lines, std::back_inserter(trouble));
   };
-  add(trouble_from_each(directory, AskRepair{followed.is_handed_over, verifies}));
+  add(trouble_from_each(directory, AskRepair{followed.is_handed_over}));
 
   const std::vector<Reply> replies = directory.survey();
   try {

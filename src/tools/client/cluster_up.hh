@@ -19,7 +19,6 @@ struct UpReport {
 // Starts the hosts that are not running, retires those that have left the file, restarts those that go by an
 // earlier one, and waits until each has restored its copies. Throws if a start is refused, after telling the
 // other trouble.
-// If it `verifies`, every host first reads its whole store.
-UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell, bool verifies);
+UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell);
 
 }  // namespace skein

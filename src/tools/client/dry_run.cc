@@ -112,18 +112,13 @@ bool is_worth_timing(const Preview& preview, const RunOptions& options) {
   return free_cores(cores) + kSlightWork >= static_cast<double>(std::min(workers, cores.size()));
 }
 
-// With so many times its work: as a sample where one would do that, and else on other links.
-ScenarioBundle with_load(Preview& preview, const ScenarioBundle& bundle, double factor) {
-  const Background& background = preview.network.scenario().background;
-  if (background.sample == 1 && (factor >= 1 || background.has_lead()))
-    return resolve_bundle(bundle, {.scale = factor}).bundle;
-  const SampleWork& work = preview.sample_work();
-  const double share = work.at(background.sample) * factor;
+// With so many times its synthetic packets: as a sample where one would do that, and else on other links.
+ScenarioBundle with_load(const Preview& preview, const ScenarioBundle& bundle, double factor) {
+  const double present = preview.network.scenario().background.sample, share = present * factor;
   const bool is_sample = share < 1 && share_for_sample(preview.network, preview.demand) > 0.99 &&
-                         work.sample_for(share) >= least_sample(preview.network, preview.demand).rounded();
+                         share >= least_sample(preview.network, preview.demand).rounded();
   Overrides overrides{.scale = is_sample ? 1 : share};
-  if (is_sample || background.sample < 1)
-    overrides.background["sample"] = fmt::to_string(is_sample ? work.sample_for(share) : 1);
+  if (is_sample || present < 1) overrides.background["sample"] = fmt::to_string(is_sample ? share : 1);
   return resolve_bundle(bundle, overrides).bundle;
 }
 

@@ -14,7 +14,6 @@
 #include "results/report/report_data.hh"
 #include "results/verdict/summary.hh"
 #include "tools/sweep/app_measures.hh"
-#include "tools/sweep/demand_measures.hh"
 #include "tools/sweep/own_measures.hh"
 #include "tools/sweep/pair_measures.hh"
 #include "tools/sweep/user_measures.hh"
@@ -202,7 +201,6 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   }
 
   measurements.merge(measure_users(summary));
-  measurements.merge(measure_demands(result));
   measurements.merge(measure_pairs(result, expired_left_out(summary) > 0));
   measurements.merge(measure_totals(figures));
   figures.values = pool.share(measurements);

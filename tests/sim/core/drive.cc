@@ -70,7 +70,6 @@ class Drive::Mount final : public Disk {
 
   void rename(const std::string& from, const std::string& to) override {
     enter();
-    drive_.before_rename(to);
     link(to, existing(from));
     unlink(from);
     drive_.on_rename(to);
@@ -105,8 +104,7 @@ class Drive::Mount final : public Disk {
   }
 
   void wait_for_platter() {
-    process_.sleep(drive_.extra_sync_time_ +
-                   simulation().between(100us, simulation().chance(0.002) ? 3s : 3ms));
+    process_.sleep(simulation().between(100us, simulation().chance(0.002) ? 3s : 3ms));
     enter();
   }
 
@@ -151,7 +149,6 @@ class Drive::File final : public DiskFile {
   uint64_t size() const override { return node_->bytes.size(); }
 
   size_t read(char* into, size_t size, uint64_t offset) const override {
-    mount_.drive_.on_read(path_, size);
     return offset > node_->bytes.size() ? 0 : node_->bytes.copy(into, size, offset);
   }
 

@@ -25,7 +25,6 @@ class Drive {
   // As if every file had been copied here by a program.
   void copy_every_file() { renew_identities(*root_); }
   void set_full(bool full) { full_ = full; }
-  void slow_syncs_by(Nanos span) { extra_sync_time_ = span; }
   // Flips a bit, if there is such a file.
   void damage(const std::string& path);
 
@@ -38,9 +37,7 @@ class Drive {
   bool keeps(const std::string& path) const;
 
   // Called with the new path.
-  std::function<void(const std::string&)> before_rename = [](const std::string&) {},
-                                          on_rename = before_rename;
-  std::function<void(const std::string& path, size_t bytes)> on_read = [](const std::string&, size_t) {};
+  std::function<void(const std::string&)> on_rename = [](const std::string&) {};
   // Grows whenever something may have ceased to be kept.
   uint64_t losses() const { return losses_; }
 
@@ -64,7 +61,6 @@ class Drive {
   Simulation& simulation_;
   std::shared_ptr<Node> root_, snapshot_;
   bool full_ = false;
-  Nanos extra_sync_time_{0};
   uint64_t files_made_ = 0, losses_ = 0;
 };
 

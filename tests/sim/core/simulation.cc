@@ -31,13 +31,12 @@ void Simulation::require(bool holds, std::string_view promise) {
   breach_ = fmt::format("at {:.6f} s: {}", to_seconds(now_), promise);
 }
 
-World::World(std::string its_name, std::function<void(Simulation&)> its_play, uint64_t its_stride)
-    : play(std::move(its_play)), stride(its_stride) {
-  all()[std::move(its_name)] = this;
+World::World(std::string its_name, std::function<void(Simulation&)> its_play) {
+  all()[std::move(its_name)] = std::move(its_play);
 }
 
-std::map<std::string, const World*>& World::all() {
-  static std::map<std::string, const World*> worlds;
+std::map<std::string, std::function<void(Simulation&)>>& World::all() {
+  static std::map<std::string, std::function<void(Simulation&)>> worlds;
   return worlds;
 }
 

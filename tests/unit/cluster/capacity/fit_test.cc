@@ -52,19 +52,6 @@ TEST(Fit, AdvisesASampleThatFitsAndIsAllowed) {
   EXPECT_THAT(managed.remedy(), HasSubstr("tail_drop"));
 }
 
-TEST(Fit, AdvisesNoSampleBesideALeadOrIfTooMuchWouldRunWhole) {
-  std::string endpoints = "endpoints=[";
-  for (int at = 0; at < 12; ++at)
-    endpoints += fmt::format(R"({{name="e{}",lat={},lon={}}},)", at, 40 * (at % 3 - 1), 30 * at - 170);
-  const auto fit_with = [&](const char* background) {
-    return preview_of({{endpoints + "]", background}, 300}, {room_with(4)}).fit;
-  };
-  EXPECT_TRUE(fit_with("background={sample=1}").sample);
-  EXPECT_THAT(fit_with("background={sample=1,hot='0 %'}").remedy(), HasSubstr("run whole"));
-  EXPECT_FALSE(fit_with("background={sample=0.1,hot='0 %'}").fits());
-  EXPECT_THAT(fit_with("background={lead='1 s'}").remedy(), HasSubstr("a lead allows no sample"));
-}
-
 TEST(Fit, CountsADownloadForEachTerminalAndSaysHowManyFit) {
   const auto checked = [](unsigned terminals, unsigned cores, unsigned other_cores, double scale = 1) {
     HostRoom room = room_with(cores);

@@ -75,19 +75,6 @@ TEST(RunQueue, RunsThatFailEverywhereAreGivenUpAndCostNoOther) {
   }
 }
 
-TEST(RunQueue, LostHostsUseUpNoTriesButHaveALimit) {
-  RunQueue queue({0}, 1);
-  const auto is_tried_again = [&](RunQueue::Failure failure) {
-    return queue.take(0, {}) == 0U && queue.fail(0, 0, failure, {});
-  };
-  for (int loss = 1; loss < RunQueue::kLosses; ++loss)
-    ASSERT_TRUE(is_tried_again(RunQueue::Failure::kHostLost));
-  for (int failure = 1; failure < RunQueue::kTries; ++failure)
-    ASSERT_TRUE(is_tried_again(RunQueue::Failure::kInRun));
-  EXPECT_FALSE(is_tried_again(RunQueue::Failure::kHostLost));
-  EXPECT_TRUE(queue.is_over({}));
-}
-
 TEST(RunQueue, WhenNothingWorksItDoesNotWait) {
   const Played played = play(10, 2, [](size_t, size_t, Nanos) { return Try::kFails; });
   EXPECT_EQ(played.tries.at(9), RunQueue::kTries);
