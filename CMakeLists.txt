@@ -12,7 +12,7 @@ foreach(folder IN ITEMS
     model/orbit model/scenario model/bucket model/topology model/routing model/handover model/timeline model/link
     model/traffic model/users model/placement
     record
-    apps/sandbox apps/launcher apps/api
+    apps/image apps/sandbox apps/launcher apps/api
     dataplane/packet dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/queue
     dataplane/cell dataplane/keepers dataplane/front dataplane/engine dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay

@@ -14,6 +14,8 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -72,22 +74,35 @@ def make_certificate(folder: Path) -> None:
     subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
 
 
-def idle_seconds() -> float:
-    """Of this process's cores."""
+def own_processes(process: int) -> Iterator[int]:
+    """That one, and all of skein's that it has started."""
+    yield process
+    children = []
+    for thread in Path(f"/proc/{process}/task").iterdir():
+        with suppress(OSError):  # It has just ended.
+            children += (thread / "children").read_text().split()
+    for child in children:
+        with suppress(OSError):
+            if Path(f"/proc/{child}/exe").samefile(f"/proc/{process}/exe"):
+                yield from own_processes(int(child))
+
+
+def idle_seconds(client: int) -> float:
+    """Of this process's cores. It counts the time for which skein only kept them from halting."""
     own = {f"cpu{core}" for core in os.sched_getaffinity(0)}
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in own) / os.sysconf("SC_CLK_TCK")
+    ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in own)
+    for process in own_processes(client):
+        if Path(f"/proc/{process}/comm").read_text() == "skein-idle\n":
+            ticks += sum(map(int, Path(f"/proc/{process}/stat").read_text().split()[13:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
-def forwarding_threads(process: int) -> int:
-    """Of that process and all that it has started."""
-    count = 0
-    for thread in Path(f"/proc/{process}/task").iterdir():
-        count += (thread / "comm").read_text() == "skein-worker\n"
-        for child in (thread / "children").read_text().split():
-            if Path(f"/proc/{child}/exe").resolve() == Path(f"/proc/{process}/exe").resolve():
-                count += forwarding_threads(int(child))
-    return count
+def forwarding_threads(client: int) -> int:
+    names = (
+        name for process in own_processes(client) for name in Path(f"/proc/{process}/task").glob("*/comm")
+    )
+    return sum(name.read_text() == "skein-worker\n" for name in names)
 
 
 def read_packets(result: Path) -> tuple[int, float]:
@@ -122,11 +137,11 @@ def run(program: Path, file: Path, given: argparse.Namespace) -> Outcome:
             if not any("has started" in line for line in client.stderr or ()):
                 raise SystemExit(f"{program} did not start {file}")
             time.sleep(START_S)
-            idle_s = idle_seconds()
-            time.sleep(given.seconds / 2)
+            began, idle_s = time.monotonic(), idle_seconds(client.pid)
+            time.sleep(max(given.seconds - START_S, 0))  # Until just before the processes end.
+            idle_cores = (idle_seconds(client.pid) - idle_s) / (time.monotonic() - began)
+            cores_s = (len(os.sched_getaffinity(0)) - idle_cores) * given.seconds
             threads = forwarding_threads(client.pid)
-            time.sleep(given.seconds / 2)
-            cores_s = len(os.sched_getaffinity(0)) * given.seconds - (idle_seconds() - idle_s)
             summary = json.loads(client.communicate()[0])
         return Outcome(summary, threads, cores_s, *(read_packets(result) if given.tables else (0, 0)))
 
@@ -141,6 +156,7 @@ def figures(got: Outcome, seconds: float) -> list[object]:
         f"{8e-6 * got.bytes_down / seconds:.0f}" if got.bytes_down else "-",
         f"{got.round_trip_ns / 1e6:.1f}" if got.round_trip_ns else "-",
         f"{packets / 1e3 / seconds:.0f}",
+        f"{real['joined'] / packets:.0%}",
         got.threads,
         *(f"{1e6 * each / packets:.1f}" for each in (thread_s, got.cores_s)),
         percent(real["late"], packets),
@@ -165,8 +181,8 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], help="likewise")
     given = parser.parse_args()
     table = Table(
-        *("skein", "traffic", "flows", "seed", "Mbit/s", "trip ms", "k/s ", "threads", "thread us"),
-        *("cores us", "late    ", "p99 us", "stolen s", "verdict"),
+        *("skein", "traffic", "flows", "seed", "Mbit/s", "trip ms", "k/s ", "joined", "threads"),
+        *("thread us", "cores us", "late    ", "p99 us", "stolen s", "verdict"),
     )
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)

@@ -1,6 +1,6 @@
 # A core for the builder
 
-**Problem.** Mainsail at scale 0.01, with no other option, was `late` in every attempt, though its threads were under half busy. [The hypervisor was blamed](figures-of-0.4.2.md), and the verdict named it too. But the late epoch was always at a slot's start.
+**Problem.** Mainsail at scale 0.01, with no other option, was `late` in every attempt, though its threads were under half busy. [The hypervisor was blamed](logs/figures-of-0.4.2.md), and the verdict named it too. But the late epoch was always at a slot's start.
 
 ## How it was known
 

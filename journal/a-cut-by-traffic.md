@@ -1,5 +1,7 @@
 # A cut by traffic, and what buys lookahead
 
+This holds for exact order. Under slack [a cut by traffic wins](regions.md).
+
 **The question.** Crossings are [the largest cost of sharding](where-eight-hosts-time-goes.md). A cut that follows the traffic has fewer than one by planes, but passes through short links.
 [A floor with no skein](what-limits-eight-machines.md) said that this would lose between machines. Does it win anywhere?
 

@@ -4,7 +4,7 @@
 Two local hosts with a cut link of 0.45 ms also fell 3.5 s behind in 5.
 
 All runs are Halyard with 6 ms of access delay on eight 8-core guests, unless stated. The **pace** is run time over wall time, offline. The **floor** is a program that waits and sends as skein does, and only spins in between.
-The guests' noise changed from minute to minute by more than any change here. So variants were compared inside one run, from a build that took the next variant at each second of run time. [Every run](runs-between-machines.md#after-the-work-on-the-exchange) is listed.
+The guests' noise changed from minute to minute by more than any change here. So variants were compared inside one run, from a build that took the next variant at each second of run time. [Every run](logs/runs-between-machines.md#after-the-work-on-the-exchange) is listed.
 
 ## The trip
 

@@ -92,3 +92,27 @@ Its close counts only beside a reset, since a dialler that gives up closes it to
 - **A lost host may have been the furthest ahead,** since nobody waits for a front's host with no satellites. Its pages would then have been read under a sky that the log had since changed. The log now changes nothing before the last page that has come. This was found by reading, and not seen.
 - **A move of planes changed real packets' rows,** in 30 of 40 worlds, so a replay would have differed. A move starts a slot, and the front renewed copies' budgets, pairs' detours and its cold buckets at every slot's start. Those rules now skip a slot that starts only for a move, and none of the 40 differs. No offline run with real packets moves planes, so the comparisons above could not see it. One real-time run on three hosts with a move then equalled its replay.
 - **Slack with load along a path** lost a host in 22 of 22 random worlds, with a lead or without. Such a packet went to its keeper's host without being parked. The first eight seeds that were tried had no such load with slack.
+
+## Why the feed stopped
+
+**The question for eight guests.** On local hosts a lead of 4 s stayed whole. The guests' waits for each other came in steps of 0.2 s, which is TCP's least time-out. So was it a connection that stood still?
+
+It was not. A trial build logged each writer's progress, and a script each thread's time on a core and in its queue. The front's host had given six of its eight cores to threads that were half idle. The other two had the builder, the mesh's threads and 42 applications, which filled them.
+**The builder ran for 2% of the time.** The background stopped at the next slot's start, while it held the lock that frames need, so the windows closed. The machine was 65% idle.
+
+Three guesses were wrong: the priority of polling threads, slots that were freed too late, and TCP. One look at the threads would have saved them all. [The same fault](a-core-for-the-builder.md) had been found on one host, and mended only for large skies.
+
+Now under a lead the builder always has a core that applications may not use. A front that other machines feed has half of its machine at most, with the two threads that take the feed in, and those sleep when they have nothing to do.
+
+**The next question** was how its threads should wait, on cores that also carry the network. Each row is one run of Halyard at scale 1 for 12 s, on the same eight guests, with a lead of 2 s and 20 ms of slack.
+
+| the front's threads | late real packets, of about 310,000 | least lead left |
+|---|---|---|
+| As before, on other guests, with a lead of 4 s | 28% and 35% | Used up |
+| Nap | 340 | 1.78 s |
+| Poll | 0 | 1.79 s |
+| Poll, ahead of other programs | 34 | 1.66 s |
+| **Nap, ahead of other programs** | 9 | 1.87 s |
+| Poll ahead of others, with one thread for the feed in place of two | 59% | Used up |
+
+The last three ways that work are alike within chance. Napping was chosen because it cannot starve a kernel thread that is bound to that core, and leaves the network what the front does not use. All of these runs were still `late`, for a download's rough packets.

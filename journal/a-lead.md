@@ -110,12 +110,14 @@ bbf7e6d4 with a lead of 1 s and no listed pairs, against 60c2cf0a with none, in 
 
 ## Not built
 
-- **Cells, users that back off, controllers, `record.loads` and a sample** are refused.
+- **An endpoint in a cell, users that back off, controllers, `record.loads` and a sample** are refused.
 
 ## What was allowed later
 
 **Live changes** needed only their refusal taken out. A change already holds from an epoch that no worker has settled, and the workers are a lead ahead. With every bucket hot, a run with three of them equals the exact model, on one host and on two.
 
 **`record.buckets`** is the front's alone, since only it sees real packets. It lacks the background at a cold bucket, so the setting makes known pairs' paths hot, and a cold bucket has no row. A listed pair's rows on a ring equal the exact model's.
+
+**Cells with no endpoint** are part of the background, so the front needed only to know that a member's packets do not follow it through a handover. With every bucket hot, 40 random worlds with three such cells equal the exact model, on one to three hosts. An endpoint's cell would need its members' births in the front, and they would then reach their first routers a lead too late for the background. Users that back off have the same obstacle.
 
 **`record.loads` stays refused.** Adding the front's tallies to the background's would be right at hot buckets. But a real flow that overfills one takes packets from the cold buckets after it, and the background does not know. Those rows would be wrong, and nothing would mark them. A controller would steer by the same rows.

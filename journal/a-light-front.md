@@ -120,6 +120,6 @@ The aims were `valid` runs of Halyard at 2.3 and of Mainsail at 0.1. **Both are 
 | A slot's start, on Halyard | The front is 40 to 50% busy, and 99% of packets are within 0.2 ms. The worst tenths of a second in each run are those around a slot's start. Its profile there is of ordinary hops, so it has more of them, on routes that no cache holds | Both slots' buckets are hot then, and over half of the copies are for buckets on no pair's path. Skip those until a real packet comes near. Or a second worker |
 | Real hops, on Mainsail | They are about three quarters of the front's thread, or 2 µs a packet, whatever the scale. Without a lead, 14 workers share them. The careful hop is 48%, fetching 9%, and the queues to and from the edge 12%. Making it inline showed no clear gain | A front of several workers, or plain hops for real packets |
 | Cores | The builder, the front and the edge leave 13 of 16, so the limit is about 0.75 of the offline rate: between 2.0 and 2.2 here. Mainsail's edge takes five more | Let the background share the builder's core, as it does offline |
-| Rough downloads | Up to 6.6% of one pair in 30 s, which is more than its first lead. The paced stand-in had 0.6%. The cause was not found | A pair's peak in 10 ms may miss BBR's bursts, or the bound may shed its buckets |
+| Rough downloads | Up to 6.6% of one pair in 30 s, which is more than its first lead. The paced stand-in had 0.6%. The cause was not found then | [The bound shed full buckets, and the pairs were calls](rough-packets.md) |
 
 So `check` advises a lead only with under 1.3 times the room that a run needs, and a verdict only under 100,000 real packets a second.

@@ -57,6 +57,8 @@ The mean pair meets it several times over, and the worst pair does not. Which pa
 
 ## Halyard on four cores
 
+This was before [whole flows](whole-flows.md).
+
 Halyard ran for 30 s with its applications, all on four cores of a quiet EPYC guest, at bbf7e6d4. `check` advised 0.083 each time. These are all three attempts.
 
 | seed | verdict | late real packets | `replay --exact`: pairs that agree | mean pair | worst pair |
@@ -66,3 +68,24 @@ Halyard ran for 30 s with its applications, all on four cores of a quiet EPYC gu
 | 3 | `late` | 30,707 of 789,166 | 40 of 42 | 0.07 ms, 0.08 | 1.2 ms, 0.8 |
 
 The guest's cores waited 41 s for their host during the third round of benchmarks, and under 4 s in the others. The aim was a run that keeps time and that the exact model agrees with, and two pairs miss that by their delay. Which two was not recorded.
+
+## The rules in 0.6.0
+
+The manual leaves these out, since a refusal names the rule that was broken.
+
+Each flow keeps its on and off periods. As much of a lump as fits is sent in the time for which its bucket has just been idle, so on an idle link a packet takes only its own time. On a terminal's own link that holds only for lumps of up to 1 ms, and with no talking pairs.
+
+A bucket on a talking pair's path is hot, and [its flows run whole](whole-flows.md), if either of these holds. Past their last hot bucket, the packets that are left out count as delivered.
+
+- Its synthetic load reaches `hot`, or may fill it in a burst, or with one pair sending at its link's rate.
+- Lumps might overflow its queue, or add over 0.3 ms to the pair's mean wait along the path.
+
+A sample is refused if any of these holds. They apply under every event, and on terminals' links under any combination of events.
+
+- A lump would take over 0.1 ms of a satellite or a link between routers, or over a fiftieth of its queue.
+- Lumps would change by over 1% what gets through a group's own links, or take over 1 ms of uplinks that stay full. After a live event, their queues must hold 50 lumps, and no lump may take over 1 ms of an uplink.
+- A router's `discipline` is not `tail_drop`.
+
+The least sample is 0.024 for Halyard and 0.022 for Mainsail. At 0.05, 15% of Halyard's packets run and 11% of Mainsail's, in about a third and a fifth of the whole load's processor time.
+
+In the estimate, any whole packet that comes near the top of a queue among lumps counts as wrong, so the estimate of loss is a bound.

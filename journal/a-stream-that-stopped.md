@@ -1,6 +1,6 @@
 # A stream that stopped until traffic ended
 
-**Problem.** After a pause of 0.3 s, 170,000 synthetic packets a second once [stopped on their way to a host](promise-checks.md#at-full-load)
+**Problem.** After a pause of 0.3 s, 170,000 synthetic packets a second once [stopped on their way to a host](logs/promise-checks.md#at-full-load)
 for 17 s. It came back with no pause: 160,000 a second, one pair's share, from second 5 of a run until 0.5 s after its end.
 
 **Ruled out, by reading.** A lost wake-up: the lane polls by level, and writes on every tick. Bytes left inside TLS: reading stops only

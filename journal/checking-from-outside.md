@@ -31,7 +31,7 @@ Delay comes from a TUN device and a short Python loop, as the test kernel has no
 | found | by |
 |---|---|
 | A saved result came back with another `summary.json` after one of four disks had filled: the revision and its sources were saved in two steps. Fixed in 092f0fc | fetching from each survivor alone |
-| A host that woke from 10 s kept forwarding. Fixed in a1a6ed0 | [separate machines](promise-checks.md#at-light-load) |
+| A host that woke from 10 s kept forwarding. Fixed in a1a6ed0 | [separate machines](logs/promise-checks.md#at-light-load) |
 | A packet bounced between a host that was catching up after a stall and one that was slots ahead, each following its own routes | a storm under ThreadSanitizer, whose slowness left one host 1.8 s behind; then a 1 s pause in a storm |
 | "Saved" with 2 copies while 3 hosts were up, after a one-way cut | reading the output of a test that passed; it now asserts 3 |
 | A fresh run was refused as busy just after a healed partition | the fresh run after each fault |

@@ -1,5 +1,7 @@
 # Predicting a run without running it
 
+[Timing the engine](timing-the-engine.md) replaced the weights of this model.
+
 **Problem.** A scenario that is too heavy is found out only when its run ends `late`. `check` and `run` should say so beforehand,
 to within 25%, and name a `--scale` that fits. The packet rate alone cannot tell: the scenarios below take from 1.5 to 23 hops a packet.
 

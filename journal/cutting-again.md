@@ -61,6 +61,8 @@ Those runs showed three faults.
 A check by a model found that a move changes how often a flow is parked, so a steady 85% load overfilled a queue, and real packets met that under `valid`.
 With slack and a lead the sky is therefore cut once, for the whole run, which by the forecast costs up to a sixth of the speed. Only relief moves satellites then, and real packets are rough for 200 ms and eight slacks after any move. A backlog that outlasts that is not marked.
 
+[True times](true-times.md) later removed that limit, and the mark.
+
 ## On eight guests
 
 With 20 ms of slack, Mainsail at 0.5 carried 94 to 99 M packets a second, which is 4.2 times one guest. One run with `--no-moves` carried 141, or 6.1 times. Halyard at 6 carried 68 to 94, or 2.8 times.

@@ -1,5 +1,7 @@
 # Why the demo is often late on two cores
 
+A larger cause was found later: [cores that halt](cores-that-halt.md).
+
 **Problem.** Three hosts on two otherwise idle cores had 0.05 to 0.25% of real packets late, against a limit of 0.1%. Most were due 3.1 s before a slot.
 A trace of the scheduler showed why: every host builds that slot at the same instant, and a builder holds its core for 2 to 5 ms at a time.
 
@@ -47,3 +49,32 @@ Three builders that start together take both cores, and one leaves the other fre
 In turns, the demo then exited 0 in 9 of 10, all `valid`, and f811ea2 in 6 of 10. The tenth had 0.101% of real packets late. The machine was quieter than in the first ten.
 
 Comparing verdicts had shown nothing: 33 runs of those variants, four at a time, differed less than the same variant's runs did.
+
+**Later: what the late packets waited for.** The demo was `valid` in 1 run of 6, and blamed its applications. A trace of the scheduler gave each wait of a forwarding thread past 0.8 ms to whatever had its core.
+In four traces of 11 to 15 s on a Zen 5 guest with Linux 7.3, those waits came to 30 to 50 ms in each:
+
+| it waited | share |
+|---|---|
+| Behind the builder, whose epoch takes 1.5 ms | About half |
+| Behind the host's own meters, which read `/proc` for 1 to 2 ms | About two fifths |
+| Behind another forwarding thread, or for [a core that had halted](cores-that-halt.md) | The rest. In a bad hour the second was far larger |
+| Behind an application | Under 1 ms |
+
+The other core was idle for over half of such a wait. A woken thread that has had more than its share does not preempt, and nothing looks again until a tick, 4 ms later.
+Every later wake-up goes to the idle core, and that core is idle too briefly to pull work over.
+
+| tried | waits behind those two in 10 s, ms | real packets late, of 31,000 |
+|---|---|---|
+| As it was | 46 | 111, 243 |
+| **A timer has them yield every 0.25 ms** | 2 | 21, 153 |
+| That, with a slice of 0.1 ms | 22 | 35, 39, 137 |
+| They sleep for a moment in place of yielding | 7 | 16, 331 |
+| That, with the short slice | 7 | 77, 145, 406 |
+
+The last figure in each row is of the traced run. Other work shared the guest, so the first column is the better guide. The second row is `Courtesy`. A thread stops yielding once that has cost it 1 ms, so a builder is not starved on a busy machine.
+Yielding had been tried above, but while three builders still started together, which left no core to give.
+
+**What failed.** A second thread that watched each lone one, and moved it to its own core when it stalled. It is in the history. Six runs each had 41 to 628 packets late without it, 93 to 521 with the two on opposite cores, and 46 to 329 with both free.
+Looking twice as often gave 285 to 608. Its own wake-ups cost more than it saved, on cores that were already 55% busy.
+
+**Wrong guess.** That applications were to blame, as the result said. That meter gives them any wait for a core, up to the time that they ran.

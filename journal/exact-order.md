@@ -1,5 +1,7 @@
 # Exact order everywhere, and one loose rule
 
+Exact order stands. [The loose rule is gone](no-loose-order.md).
+
 **Problem.** A run could be `valid` with wrong answers. Three mechanisms let a packet meet a queue out of turn, and the verdict counted only part of what they did:
 
 | mechanism | what it got wrong |

@@ -21,3 +21,17 @@ A host whose port has changed cannot hand over to itself. Telling a move from a 
 Starting hosts that have left while they were down, just to empty them, was not built. Most have left because their machine is gone, and each would cost a minute of ssh. `up` names the results that are missing, and the way back.
 
 `tests/system/test_operators_steps.py` walks through these edits at random, with crashes, lost disks and damage.
+
+## The rules of `up` and `down` in 0.6.0
+
+The manual leaves these out, since the commands say what they did or why they refuse.
+
+- `init` writes `authority.pem` for everyone, `NAME.pem` for each host, and `client.pem`. A machine with no name becomes `h0`, `h1` and so on. A host whose `address` is a name listens on IPv4 and IPv6.
+- `up` starts hosts side by side, and waits 60 s for a machine's ssh. It restarts only hosts that it started and that ssh reaches, and names the others. One that is in a run restarts after it.
+- A sweep under way gives an added host its next run, unless some host is silent.
+- `cluster.keys/cluster.toml.hosts` notes the hosts that the file has had, and the saved runs. While no host has one of those, as when a disk is not mounted, `up` exits 5.
+- Over ssh, a host takes the folder of the earlier host at its address and port. If there was none, it takes the folder that its machine had at that port, or else that of its name, or else one that is left on its machine. If two folders fit, `up` names them and starts no host there. A file beside keys that are still there is a second cluster.
+- `up` refuses to start a host whose runs are in another folder. It knows the systemd unit's folder, and notes any other, such as another ssh user's, in `cluster.keys/NAME.data`. `init` passes that note on to a new host at the same address and port.
+- `down` needs no ssh. It waits until each run's client has its files, and also stops hosts that the file no longer has. It stops hosts of another version, unless they are in a run or its client needs them. On this machine it kills a host that has stalled, if that was started from the same file.
+- A host that starts first fetches the copies that it lacks. Meanwhile `runs`, `fetch` and sweeps use the other hosts. So does `run`, after 5 s, unless `--hosts` or an endpoint asks for that host. A command that no other host can serve waits, and says so.
+- While all hosts stall together, a client waits as long as their machines accept its connections.

@@ -65,3 +65,19 @@ Seeds 1 to 3, and a lead of 1 s. Cells are ms and points for the worst pair, and
 A learnt pair is served from summaries for its first 1.1 s. That is over 1% of any run under 110 s, so a pair that fills a link, or takes a slow one, has to be listed.
 
 On Mainsail at 0.02, 1,200 buckets are hot, with 21% of the hops and at most 38%. Its gateways' links have 400 Mbit/s there, which a server's burst can fill. That holds up to scale 0.1, and may be what limits the front in real time.
+
+## The rules and errors in 0.6.0
+
+A pair counts at the most that it has sent in 10 ms. If it is listed, or named in a command and not yet measured for 3 s, it counts at least at its sender's link rate, or its receiver's if the sender is a server.
+A managed queue in which synthetic packets may wait is hot wherever it is. With a list of pairs, full tail-drop buckets that cannot affect a listed pair stay cold, which is why the manual says to list them all.
+With `hot = "0 %"` there is no bound on the front's hops.
+
+These are the worst pair of any run of 7 s against the exact model, with a lead of 1 s and seeds 1 to 3, by `bench/lead_error.py`. When its real packets come 3 µs later, the exact model's own loss changes by up to 1 point on Halyard, and 3 on Mainsail.
+
+| case | pairs listed | not listed |
+|---|---|---|
+| 162 runs on rings with one to three bottlenecks, and no applications | 0.004 ms of mean wait, 0 points of loss | 67 are `late`, from their first lead. The others: 0.16 ms, 0.3 |
+| Halyard | 0.06 ms, 0.4 | 0.11 ms, 0.7 |
+| Mainsail at scale 0.05 | 0.16 ms, 1.4 | 0.13 ms, 1.5 |
+
+With the packets of its real applications, Halyard's roughest pair was 0.5% rough at scales 1.6 and 2.3, and none of Mainsail's packets was rough at 0.02.

@@ -1,5 +1,7 @@
 # Logs as they were recorded
 
+[One rule for holes](logs-as-stated.md) replaced the guesses about them that are described here.
+
 **Problem.** Format 3 read each cell rightly, and still misread whole files in 0.3.0 (b367377), under `valid` and with no word. An aircraft flew at 0 m, because an empty `geoaltitude` outranked a filled
 `baroaltitude`. A logger's `W` in a column of its own was read as east. A ping log's 6 s outage replayed as a healthy link. A car's trace was 30 s out of step with its track. Two ships' rows made one that went to and fro at 12 km/s.
 The common cause is that the reader chose columns by their headings alone, and judged one row at a time.

@@ -1,5 +1,7 @@
 # What loose order may call valid
 
+[Loose order is gone](no-loose-order.md), and a lead does its job.
+
 ## The problem
 
 In loose order a packet that comes late from another host slips: it enters when it is found. The verdict counted the real packets that had slipped.

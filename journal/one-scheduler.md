@@ -1,5 +1,7 @@
 # One scheduler, and why it sleeps between machines
 
+[A scheduler of one rule](one-rule.md) replaced the way in which these threads choose their work.
+
 **Problem.** A host had polling workers, one to four polling edge threads, three network threads and a thread that only yielded. On 8 cores that left two or three workers, where a lone machine had five. Each hand-over between them had its own
 bell, eventfd or rule for covering a stall. With [watermarks](exact-order.md) it got worse: any of those threads, stalled, now stopped all the others.
 

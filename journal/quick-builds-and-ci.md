@@ -166,6 +166,46 @@ Every unit test was run under it, and the first seed of each seeded test, and th
 
 **What stands in the way.** The stages after the first take 800 s, and cannot share the machine. So 900 s needs the first stage on a second machine, or far fewer seeds under TSan. A profile of two of those seeds is flat: over two fifths is TSan's checks of single reads and writes.
 
+## A fourth try
+
+With every build and lint's marks cached, a run on 32 idle cores took 1,586 s.
+
+| stage | seconds | processor seconds | what bounds it |
+|---|---|---|---|
+| Unit tests and seeds | 717 | 22,000 | Processor time: 96% of the machine. TSan's seeds are 10,600, ASan's 6,500 and the plain ones 2,300 |
+| System tests | 609 | 11,200 | Their leases, which by `durations.txt` come to 20,100 s, or 628 s of the machine |
+| Tests that need idle cores | 230 | 970 | 162 s of pytest, of which leases explain about 130. Another 50 s passed outside its own count, probably in removing an earlier run's files |
+| The demo | 28 | 50 | Its run of 20 s |
+
+Cold builds and lint add 12,000 to 19,000 s of processor time. So even a perfect packing of all the work takes 18 minutes warm and over 24 cold. **15 minutes needs less testing or more cores, and the aim is missed again.**
+These changes should save about 50 s, by the figures above. No whole run timed them.
+
+| change | gains by itself |
+|---|---|
+| `durations.txt` has that run's slowest tests | Four of the six longest that need idle cores were missing or noted as 8 s, so they began late. About 30 s |
+| The demo runs on half of the cores, and the sanitizers' runs on two hosts on the other half | 17 s |
+
+The rest was looked at on a machine with a load of 40 to 100, where one trial differs from the next by 15%. Seeds were timed as eight tests at once on six cores, in seconds of processor time.
+
+| not taken | measured | why not |
+|---|---|---|
+| A seed's `sched_yield` sleeps for 0.1, 0.5 or 2 ms | TSan: 96, 88 and 92, against 106 and 92. With every sleep at least 0.3 ms too, 82. Plain: 14, against 18 | Within the noise under TSan. The plain build is where threads should meet closely |
+| Short stack traces for ASan's allocations | 48 and 55, against 48 and 63 | Its profile is flat: 2.3% is stack traces |
+| A cheaper start of a run | An empty offline run takes 0.36 s. In a sample of 46 system tests, OpenSSL was 13% of the processor time and Python 16% | The stage is bound by leases, and leaves 43% of the machine idle |
+| Less set-up in QEMU, and a shorter queue on the slow disk | 210 s of four cores, and 230 s of two: 26 and 14 s of CI | They start first and end early, so they are on no critical path. The third try says why they stay |
+
+## A fifth look
+
+A warm run took 1,599 s beside other builds: 762 for the seeds, 672 for the system tests and 141 for those that need idle cores. **The aim is missed again,** for the fourth try's reasons.
+
+Only `durations.txt` changed. It lacked the tests of sweeps under faults, of a lead, of slack and of a sample, so tests of up to 45 s could start among the last. That may save 30 s. No whole run had timed it when this was written.
+
+| not taken | measured | why not |
+|---|---|---|
+| Cheaper seeds | Two seeds on busy cores. Under TSan, its own functions took over 60% and the kernel 17%. Under ASan the kernel took 29%, mostly to switch threads, and no function of skein's over 1.1% | Nothing is left that does not check less |
+| Shorter waits in the longest tests | After QEMU and the slow disk, none takes over 64 s, which is 2 to 4 s of CI | They sit out the product's real time-outs, and a switch for those would leave them untested |
+| Removing an earlier run's files beside the builds | The tests that need idle cores took 52 s outside pytest's count in one run, and 3 s in the next | It gains nothing on a fresh machine |
+
 ## The quick tests on two cores
 
 On two cores that other work shared, with no cache, the build took 14.5 minutes, the unit tests 1.8 and the first seeds 3.4. The quick system tests had done 55% in 4.7 minutes when the run was stopped. That points to about 29 minutes in all, and a whole run on two idle cores is still to be timed.

@@ -88,3 +88,5 @@ On the other core one busy application, in a session of its own, then starved th
 Such a host now keeps its workers at the ordinary priority, which loses only their lead over programs of the same terminal (`test_priority.py`). Raising the shell's session would outlast a host that is killed. Raising every thread of the host would starve that terminal's other programs.
 
 **Wrong guesses.** That only threads that poll need cores of their own on a small machine. That drawing births slows the windows beside it by emptying their cache: moving a quarter of it to another core changed nothing.
+
+In 0.6.0, a host that skein or systemd started raises its autogroup during a run. On a kernel with autogroups, a host in a shell's session raises neither that nor its workers, so the manual says to start one with `setsid`. Between cgroups, only their own weights count.

@@ -93,3 +93,9 @@ Eight local hosts, a cut by traffic, and the measure of the first tables, with t
 Loss meets its aim of 0.01 points. **Halyard's queues miss theirs** at 20 ms: just after a slot's start they are twice as far off as with another seed. The earlier table, of fewer queues, had them level. With 10 ms and one cut they are about level.
 
 Halyard's pairs at scale 1, with a lead and 20 ms, were at worst 0.13 and 0.25 ms off in mean wait, and 0.85 and 0.42 points in loss. A lead alone gave 0.09 and 0.05 ms, and 0.55 and 0.30 points. Allowing moves changed no figure, so those runs probably had none.
+
+An outage can catch packets that had passed, and when new routes or a move change how often a flow is parked, the links beyond get a burst or a gap. Flows that are shifted against each other can change a nearly full link's wait too, with no packet displaced.
+The mean delay was 0.1 ms off on Halyard with 50 ms, and 12 ms off on an overloaded ring with 20 ms. So on several hosts it is given only as `rough_delay_ns`.
+
+The front is given each synthetic packet at its true time, so real packets meet those bursts and gaps only at cold buckets, where a backlog makes them rough. That takes 16 slacks from the lead, or a third of it if that is less. A run is `late` if the front needs a packet that was parked for longer.
+From four machines on, a front that no endpoint has placed gets no satellites.

@@ -1,5 +1,7 @@
 # The error of lumps
 
+This is the first design of the estimate. [A later bug](bugs/sample-moves-a-long-queue-by-chance.md) replaced its formulae, and [whole flows](whole-flows.md) now keep lumps from the queues that matter.
+
 ## The problem
 
 [A sample](a-sample.md) gave wrong figures under the verdict `valid`. Real bursts into a full queue lost 5.9% for 26.8%, and five links at 90% gave a wait of 1.9 ms for 0.3. A warning is no fix.

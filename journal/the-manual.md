@@ -36,3 +36,33 @@ The last was checked offline, with 20 Mbit/s sent into a cell of 10 Mbit/s and 5
 | 20 ms | 51 ms | 51 ms | 51 ms |
 | 200 ms | 51 ms | 201 ms | 51 ms |
 | 400 packets of 1,250 B | 51 ms | 401 ms | 51 ms |
+
+## The pages for look-up, cut for 0.6.0
+
+The twelve pages from `scenario.md` to `weather.md`, with the reference and the architecture, had grown to 29,400 words. They now have about 17,600, counted by `wc -w`, which takes each bar of a table for a word. The aim was 15,000.
+
+This overturns the rule above that every corner case belongs in the reference. A refusal's message already gives the remedy, so the manual need not list what is refused.
+
+| what left the manual | where it is |
+|---|---|
+| Rules for doubtful files, the list of warnings, and what each earlier format meant | [The scenario's reader](../src/model/scenario/README.md) |
+| How threads choose their work, and share the cores | [The scheduler](../src/dataplane/scheduler/README.md) |
+| Corner cases of routes, ramps, LANs, mirrors, replays and a sweep's numbers | The README of the folder that has the rule |
+| Sizes, and what is not modelled | [One page of limits](../docs/limits.md) |
+
+What stands in the way of 15,000 is tables of keys, headings, columns and JSON, and examples. They make up over half of what is left, and users rely on each name in them.
+
+## The guides, cut for 0.6.0
+
+The README and the eleven guides had 22,000 words, and over a third of the README was limits. They now have 15,700. A tutorial, a page on choosing how to run and a page of limits add 2,600. The aim for all fifteen was 14,500.
+
+| what left the manual | where it is |
+|---|---|
+| How hot buckets are chosen, when a sample is refused, and the full tables of errors | [A sample](a-sample.md#the-rules-in-060), [hot buckets](hot-buckets.md#the-rules-and-errors-in-060) and [slack](slack.md#its-errors-as-it-stands) |
+| Which folder a host takes, and which hosts `up` and `down` touch | [Following the cluster file](following-the-cluster-file.md#the-rules-of-up-and-down-in-060) |
+| Corner cases of a result's keys and columns | [The merge's page](../src/results/merge/README.md#keys-and-columns) |
+| Copies of the systemd unit and of the recipes' scenarios | Those files |
+
+The promises lost next to nothing, since each of their sentences is a limit. The result's page lost only a fifth, since it must name every key and column.
+
+A model ran the tutorial's commands as the page gives them, apart from the build and `apt-get`, on two cores of a busy machine. Of the first sweep's nine runs, seven were `late`, and all of those were within the tutorial's tolerance. That is why its scenario has one from the start.

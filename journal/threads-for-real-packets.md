@@ -1,7 +1,9 @@
 # Threads and interrupts for real packets
 
+Threads now [follow the measured load](downloads-on-four-cores.md), and not this plan.
+
 **Problem.** After [the first round](a-million-real-packets.md), 64 downloads were still `late`, Mainsail was `late` at scale 0.1, and with no options it was `late` even at 0.01.
-Halyard at scale 2 had also [become a little later](figures-of-0.4.1.md).
+Halyard at scale 2 had also [become a little later](logs/figures-of-0.4.1.md).
 
 ## How it was known
 

@@ -1,7 +1,7 @@
 # Hops in vectors, and three designs that lost
 
 **Problem.** The aim was 1.5 times 0.1.0's load on 16 cores, offline and in real time. The hop and its filing in the wheel were 42% of a worker's time, and about 135
-instructions. **The aim was missed:** offline is 1.12 times as fast, and no gain in honest load was shown. [One host's figures](figures-of-one-host.md) have those runs.
+instructions. **The aim was missed:** offline is 1.12 times as fast, and no gain in honest load was shown. [One host's figures](logs/figures-of-one-host.md) have those runs.
 
 **Method.** `perf` samples of the workers, divided by hops, on Halyard offline with `--cores 0-15` on Zen 3 guests (AVX2). A guest's speed moved by a quarter within
 seconds, so the fair figure is the last column: the whole over `send_leavers`, which these three share. Runs of 2 s at scale 2.5, in turns.

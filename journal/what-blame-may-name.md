@@ -40,3 +40,23 @@ The meter cannot tell afterwards, since the epoch is there by the time that it l
 So each forwarding thread has an `EpochWaits`, which the timeline's one blocking call runs. That time goes to link state, and is neither load nor an absence. It costs one load in each round of a thread's loop.
 
 **Tests.** `Blame.NamesOnlyWhatCanAccountForTheLateness`, and `test_a_wait_for_link_state_is_not_booked_as_work` in `test_blame.py`.
+
+## Less than a tenth of a core can make a run late
+
+**Problem.** The demo on two cores is `late` once its threads have been away for about 20 ms in all, and the allowance for its 20 s was 2 s. Applications were given every wait for a core, though nearly all are far too short to matter.
+So of nine late demos from which 1.4 to 3.1 s had been stolen, four blamed applications and five `stalls`.
+
+**Chosen.** Each thread already summed its absences of over 0.5 ms, and for how much of those it was queued behind another thread. Both sums are now recorded.
+
+- An absence with no other thread on the core is the hypervisor's, as far as the kernel counts stolen time. It is named if that is most of all the absence. The allowance of a tenth stays for what no absence shows.
+- Applications account for no more than the queued part.
+- Nothing watches the cores that endpoints are steered to. A packet needs two, and each is taken to lose the same share of time as a thread. That is a guess, made since those cores are alike to the hypervisor.
+
+In turns with those nine, six demos were late, with 0.7 to 2.5 s stolen, and all six named the hypervisor. The time that it took was within 15% of the time for which the host had waited. Three that lost under 0.1 s were `valid`.
+
+| option | |
+|---|---|
+| A smaller allowance | Short pieces grow with a thread's naps, so no one share fits both a demo and a host that polls |
+| Ask the kernel who had the core | That takes a trace of the scheduler, and root |
+
+**Left.** A thread that is queued behind another host's on the same machine still counts as crowded by applications, if those ran for as long.

@@ -1,6 +1,6 @@
 # What the second look left
 
-[The second look](second-look-at-0.6.0.md) and the fixes' own pages admitted six faults. A model mended them. Each is now right, refused or `degraded`.
+[The second look](logs/second-look-at-0.6.0.md) and the fixes' own pages admitted six faults. A model mended them. Each is now right, refused or `degraded`.
 
 ## Packets that a LAN's routes lead to nobody
 
@@ -20,7 +20,7 @@ The gate asked for a packet's route only while some member was down. So a rule, 
 | An nftables rule that logs each packet's mark | It would be exact. But it needs modules that a LAN without `nat` does not, and each row would wait for a second message |
 
 **The price.** A transparent proxy's run is `degraded` if a new connection comes for a device that is down. An endpoint with any rule takes the long path for every packet, which was not timed.
-A host route for an address that an attached machine has leased, behind `nat`, is still not asked for while all is up.
+A host route for an address that an attached machine has leased, behind `nat`, was [mended later](bugs/nat-and-queue-hid-a-wrong-answer.md).
 
 ## A link's copies of routes
 
@@ -34,7 +34,7 @@ A connection that began just after `ip route change` could [miss the new options
 | **See whether it happened** | Chosen |
 
 The thread that copies also hears of each SYN, through a packet socket in the hub. The kernel posts a change before `ip` returns, so SYNs that were gathered while no news waited are innocent. Any other makes the run `degraded`, if a copy's options then change.
-That errs on the safe side for `initcwnd`, which is read a round trip later. It misses a SYN that the endpoint's own `tc` queue holds until the copy is made.
+That errs on the safe side for `initcwnd`, which is read a round trip later. A SYN that the endpoint's own `tc` queue holds [needed a second rule](bugs/nat-and-queue-hid-a-wrong-answer.md).
 
 ## The rest
 

@@ -6,7 +6,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-None.
+- [Under a lead, a light pair's loss is off behind cold links](light-pair-behind-cold-links.md)
+- [A sample forgets a backlog when routes change](sample-forgets-a-backlog.md)
 
 ## Limits of the design
 
@@ -131,6 +132,7 @@ None.
 - [A dead host's queue went on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
+- [A NAT hid a lost packet, and a `tc` queue hid a SYN](nat-and-queue-hid-a-wrong-answer.md)
 - [Under `nat`, some packets for a device that was down were `delivered`](delivered-through-nat-to-a-device-that-is-down.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
@@ -397,6 +399,19 @@ None.
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [A sample drops too many real packets behind a busy link](sample-drops-too-many-behind-a-link.md)
+- [A client aborts as it ends](a-client-aborts-as-it-ends.md)
+- [A sample moves a long queue by chance](sample-moves-a-long-queue-by-chance.md)
+- [A `valid` run gave a synthetic loss that slack or chance had moved](unsure-synthetic-shares.md)
+- [Under slack, a full cold link passed a move on to a pair's queue](cold-link-passes-on-a-move.md)
+- [Whole flows met lumps at a busy bucket before the pair's path](whole-flows-meet-lumps-upstream.md)
+- [A lead drops too many real packets behind a cold link](lead-drops-too-many-behind-a-cold-link.md)
+- [A link that turns hot has all its tokens](link-turns-hot-with-all-its-tokens.md)
+- [A summary reaches a trailing uplink early](summary-reaches-a-trailing-uplink-early.md)
+- [A managed queue turns hot with no history](managed-queue-turns-hot-with-no-history.md)
+- [A lead meets a backlog that real packets had drained](a-backlog-that-real-packets-had-drained.md)
+- [Under a lead, a paced pair falls into step with a full queue](paced-pair-falls-into-step.md)
+- [Under a lead, a link forgets its stragglers](a-link-forgets-its-stragglers.md)
+- [A cold uplink's queue never reaches the front](cold-uplinks-queue-never-reaches-the-front.md)
 - [A sample shares out a full queue's loss wrongly](sample-misdivides-a-full-queues-loss.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run fell far behind, and was not stopped](run-far-behind-is-not-stopped.md)
@@ -542,3 +557,6 @@ None.
 - [A repeated log's round had the wrong length](repeated-log-has-the-wrong-length.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 - [Slack's taper overfilled nearly full links](slacks-taper-overfills-links.md)
+- [A sweep gave a throughput of 0 to a pair that an arm does not have](sweep-invents-zeros-for-absent-pairs.md)
+- [`last` passed over a draft that had been saved](last-passes-over-an-adopted-draft.md)
+- [A resumed sweep gave up as soon as its hosts restarted](resumed-sweep-gives-up-at-a-restart.md)

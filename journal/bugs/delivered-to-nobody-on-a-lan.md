@@ -31,7 +31,7 @@ An independent check found two more faults of the first form. Packets for [a por
 | Holding the packet until there is an answer | The row would be true by construction. But the wait would count as lateness, senders would get no "host unreachable", and a program's own redirection would break |
 | Asking about every packet for a device | Each would cost three netlink requests, on a LAN where nothing is wrong |
 
-**Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs four netlink requests a second, and a packet that waits for a search costs one. Every LAN has a socket for connection tracking, whose module the kernel loads. Under `nat`, each packet costs one while fewer cables are up than there have been. Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
+**Cost.** Such a row comes up to 3 s after its packet. An attached machine's address costs four netlink requests a second, and a packet that waits for a search costs one. Every LAN has a socket for connection tracking, whose module the kernel loads. Under `nat`, [each connection costs one a millisecond](nat-and-queue-hid-a-wrong-answer.md). Every LAN now has 16 MiB for packets that await a neighbour, as those with cables had. Past that skein refuses them, since the kernel would discard older ones in silence.
 
 **What `delivered` does not say.** A member's own kernel can drop a packet. So can the endpoint's: about one stream in ten lost one packet as a round failed. From our memory of its source, the kernel empties the old round's queue only after it has sent the errors, and so takes a new packet with it. A machine that falls silent behind a cable that stays up is missed until the endpoint asks for it again, as on any Ethernet.
 

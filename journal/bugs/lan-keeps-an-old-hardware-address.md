@@ -11,6 +11,6 @@ The bridge also has `arp_notify` and `ndisc_notify`, for attached machines. Thos
 
 **What failed.** At first the entries were given the new address. A device that gave back a borrowed one then took its owner's packets with it.
 
-**What is left.** Frames that are sent in the moment before skein hears of the change go to the old address, [as for an endpoint](../admitted-edge.md). Attached machines learn of changes as on any Ethernet.
+**What is left.** Frames that are sent in the moment before skein hears of the change go to the old address, [as for an endpoint](../logs/admitted-edge.md). Attached machines learn of changes as on any Ethernet.
 
 **Tests.** `test_the_lan_learns_a_new_hardware_address_of_one_that_it_knows` in `tests/system/test_devices.py`, and `test_the_endpoint_learns_a_containers_new_hardware_address` in `test_attach.py`.

@@ -115,7 +115,7 @@ The kernel does not hold root to that limit, so the thread that ends the applica
 
 **Test.** `test_shortages.py::test_a_host_outlives_any_limit_on_threads`, and `ThreadFailures.*`.
 
-**Cost.** [Measured with the other fixes](../cost-of-fixes.md), Halyard offline on one host is no slower, within the runs' spread.
+**Cost.** [Measured with the other fixes](../logs/cost-of-fixes.md), Halyard offline on one host is no slower, within the runs' spread.
 
 ## Places in JSON took time that grew as their square
 

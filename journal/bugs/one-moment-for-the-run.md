@@ -21,7 +21,7 @@ each change. In a run with bursts, a change that is over is remembered for 60 s,
 
 **Cost.** Past skies are not kept, so tokens from before a change are valued at the present elevation. Each live change takes longer while those of the last
 minute are kept.
-[Measured with the other fixes](../cost-of-fixes.md), Halyard, which has no trace, is no slower on one host, within the runs' spread.
+[Measured with the other fixes](../logs/cost-of-fixes.md), Halyard, which has no trace, is no slower on one host, within the runs' spread.
 
 ## A large burst under a fine trace made a run fall behind
 

@@ -1,6 +1,6 @@
 # A repeated log's round had the wrong length
 
-**Who found it.** A model, in [a second look](../second-look-at-0.6.0.md) at `trace_end = "repeat"`, before its release.
+**Who found it.** A model, in [a second look](../logs/second-look-at-0.6.0.md) at `trace_end = "repeat"`, before its release.
 
 **How it showed.** A log of 20 s with a rate at 0 and 18 s repeated every 36 s, and held its last round trip for the difference. A log of `ping -D -O` gained its last reply's flight in each round. One whose empty last row came a little early lost that ping. A column that ended early held until the next round, in silence.
 

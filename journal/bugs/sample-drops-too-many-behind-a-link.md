@@ -6,7 +6,7 @@
 
 **Cause.** While a packet crosses a link, or passes a satellite's bucket, nothing else comes that way. So the next queue drains just before it arrives. A full queue is over its limit by one packet at most, and that gap makes room. Under a sample it is over by a lump, and the gap is too short. The error is from none to all of a pair's drops, by the share of the queue's load that came the same way.
 
-**Fix.** All of a pair's drops between routers count as error, so a run is `late` once a pair loses 1% there. At first a tenth counted, which spared Halyard, but left a run `valid` that lost 8.3% for 3.0%.
-Halyard has a pair that rightly loses 6%, so its samples are now `late`. [The error of lumps](../the-error-of-lumps.md#behind-a-link) has what it would take to get that loss right.
+**Fix.** All of a pair's drops between routers counted as error, so a run was `late` once a pair lost 1% there. At first a tenth counted, which spared Halyard, but left a run `valid` that lost 8.3% for 3.0%.
+That failed every sample of Halyard. Now the flows through such a queue [run whole](../whole-flows.md), and the verdict guards only pairs that the sample did not know of.
 
-**Test.** `test_a_run_is_late_if_a_pair_loses_much_among_lumps`.
+**Test.** `test_a_run_is_late_if_a_pair_loses_much_among_lumps`, and `test_whole_flows.py`.

@@ -1,6 +1,6 @@
 # A sample shares out a full queue's loss wrongly
 
-**Found by** a model, in [an independent check](../check-of-the-background.md).
+**Found by** a model, in [an independent check](../logs/check-of-the-background.md).
 
 **How it shows.** Real bursts of 20 packets, into a link that is offered 105% of its rate, lost 5.9% where the whole load gives 26.8%. A paced flow lost 10.6% for 6.9%. Both runs were `valid`.
 

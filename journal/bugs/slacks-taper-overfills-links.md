@@ -1,6 +1,6 @@
 # Slack's taper overfilled nearly full links
 
-**Found by** a model, in [an independent check](../check-of-the-background.md).
+**Found by** a model, in [an independent check](../logs/check-of-the-background.md).
 
 **How it shows.** With slots of 2 s, 20 ms of slack and a link at 98%, loss went from 0.01% to 1.99%, under `valid`. With full links and slots of 15 s, the mean delay went from 91.3 to 93.3 ms.
 

@@ -1,6 +1,6 @@
 # Slow links share one thread
 
-**Symptom.** 64 downloads of 2 Gbit/s in all were `late` on 16 cores, with 97% of their packets or more, while 14 cores were idle. At two or three times that rate they could be `valid`. [The release's timing](../figures-of-0.5.0.md) found it, on the lowest step of a ladder.
+**Symptom.** 64 downloads of 2 Gbit/s in all were `late` on 16 cores, with 97% of their packets or more, while 14 cores were idle. At two or three times that rate they could be `valid`. [The release's timing](../logs/figures-of-0.5.0.md) found it, on the lowest step of a ladder.
 
 **Cause.** `edge_threads_wanted` gave one thread, unsteered, to terminals whose rates added up to 2 Gbit/s or less. It assumes that they are few, and rarely full at once. That thread carries about 65,000 packets a second, which downloads of 0.5 Gbit/s already make. Release 0.4.0 has the same ceiling.
 

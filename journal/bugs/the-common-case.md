@@ -15,7 +15,7 @@ Today servers at one PoP are one hop apart, a default queue holds at least one p
 **Fix.** Such a packet is counted for the gateway when it is booked on its last link.
 
 **Cost.** Two additions for each packet that ends at a gateway. Gateways' figures in `nodes.csv` are higher than before; saved results keep theirs.
-[Measured with the other fixes](../cost-of-fixes.md), Halyard offline on one host is no slower, within the runs' spread.
+[Measured with the other fixes](../logs/cost-of-fixes.md), Halyard offline on one host is no slower, within the runs' spread.
 
 **Test.** `test_a_gateway_counts_what_comes_down_to_it`.
 
@@ -121,7 +121,7 @@ A least size only when the key is left out would be lost in a result, which writ
 
 **Test.** `test_unruly_applications.py` puts an interface below, just past and far past the endpoints' numbers.
 
-**Cost.** [Measured with the other fixes](../cost-of-fixes.md), one fast TCP flow is no slower, within the runs' spread.
+**Cost.** [Measured with the other fixes](../logs/cost-of-fixes.md), one fast TCP flow is no slower, within the runs' spread.
 
 ## A frame with a VLAN tag gets two rows
 

@@ -144,7 +144,7 @@ started each link empty, as if it had no queue to speak of.
 
 **Cost.** On one host, none. With several, each draws and books the packets of all terminals, and not only those under its own satellites, so that part of the
 work no longer falls as hosts are added. It is spared with `in_flight = "drop"`, or outages that drop the queue.
-[Measured](../cost-of-fixes.md) on one machine, Halyard offline takes 12% longer to forward on eight hosts and about 7% on four, which `skein check` does not foresee.
+[Measured](../logs/cost-of-fixes.md) on one machine, Halyard offline takes 12% longer to forward on eight hosts and about 7% on four, which `skein check` does not foresee.
 
 **Failed tries.** None was built. Sending a queue's end to its new host would be cheaper, but births are drawn ahead, and would then wait for every host at each
 slot, in loose order too.

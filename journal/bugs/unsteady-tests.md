@@ -219,4 +219,19 @@ The first guess was the audit of lost frames, which `unrecorded_after_ns` waits 
 
 **Test.** Under the same stalls the victims now keep their satellites, three times in three. `test_a_host_that_was_relieved_takes_only_its_endpoint_down` has the case that CI met by chance, and `test_with_no_moves_a_slow_host_keeps_its_satellites` the option.
 
-**What remains.** That test also asks that no lost packet was sent over 1 s before the kill. At a load of 75, with or without the option, the run was often over 1 s behind by then, and still had older packets in flight. CI has not met that, and the limit is unchanged.
+**What remains.** That test also asks that no lost packet was sent over 1 s before the kill. At a load of 75, with or without the option, the run was often over 1 s behind by then, and still had older packets in flight.
+
+**CI then met that,** beside other work. The run was 1.7 s behind at the kill, at 3.07 s. The newest packet that had arrived was sent at 1.3 s, and the oldest lost one at 1.24 s, so the result was right. The test took the clock for the run's progress, which skein does not promise.
+It now takes that from the probes' own logs: no lost packet was sent 0.9 s before the newest that had arrived. In a run that is on time, that is stricter than before. The result's own times were not used, since one that called delivered packets lost would move its own limit.
+
+## Three tests on a starved machine
+
+**Found by** a run of CI beside other work, at a load of 100 to 170. They pass on an idle machine, and none of their limits, loads or assertions has changed.
+
+| test | failure | cause |
+|---|---|---|
+| `test_other_hosts_stand_in_for_a_full_disk` | It waited 60 s for traffic | It fails the same way beside twelve busy processes on two cores. The engine was then about 4 s behind, so the run's 4 s were over, and its probes had ended, before a packet was delivered. The run was rightly `late` |
+| `test_a_second_host_is_lost_while_the_others_agree_on_the_first` | The same | Not shown. Beside those processes it passed, 4.8 s behind. Its run lasts 600 s, so it had probably been stopped at 5 s behind |
+| `test_a_thin_link_of_a_relieved_host_stops_no_run` | The run stopped as behind, at 7.1 s | Until the relief, the thin link holds the run to 0.45 of the clock's pace. With idle cores it falls 1.1 to 1.5 s behind. The stop means that it had done only 2.1 s by then. The test is marked `alone` |
+
+`Trial.wait_for_traffic` now fails as soon as the run has ended, and shows the run's output.

@@ -21,7 +21,7 @@ A guest's kernel may count what its hypervisor takes as the thread's own time. S
 **Failed try.** A first version compared absences with the whole wait, and was tried only on Halyard. That run is seldom late, so the rule never came into play, and it was left out as unproven.
 A burst of 20 ms shows the bug every time. The old test of Halyard could also fail on a real stall, so the burst replaces it.
 
-**Cost.** One system call a millisecond on each forwarding thread, and a few more where they share cores. Hosts' facts have a new field, so the protocol is 7. [No loss of speed shows](../cost-of-fixes.md#measuring-absences-b287ced-against-d84b045).
+**Cost.** One system call a millisecond on each forwarding thread, and a few more where they share cores. Hosts' facts have a new field, so the protocol is 7. [No loss of speed shows](../logs/cost-of-fixes.md#measuring-absences-b287ced-against-d84b045).
 
 **On the first cases.** On an idle guest the held outage was `late` in one run of twelve, and its cause was `load`. Halyard on four cores was `valid` in all eight, so that case is not shown either way.
 

@@ -89,7 +89,7 @@ A stall that begins between a host's last answer and its proposal, about two tri
 **Failed tries.** The first test passed without the fix: its queue drained a little, and one free place lets all the others' packets through.
 
 **Cost.** One more open file for each endpoint. The last close of a packet socket took 32 ms on a busy machine, so a killed host with 400 would linger for 13 s. The sandbox's helper therefore keeps a copy of each, and closes them side by side.
-[Measured with the other fixes](../cost-of-fixes.md), one fast TCP flow is no slower, within the runs' spread.
+[Measured with the other fixes](../logs/cost-of-fixes.md), one fast TCP flow is no slower, within the runs' spread.
 
 ## A ring's keeper could block the ring by its death
 

@@ -45,6 +45,12 @@ SessionPriority::SessionPriority() {
   set_session_nice(best);
 }
 
+bool put_session_last() {
+  constexpr int kLeastPriority = 19;
+  set_session_nice(kLeastPriority);
+  return session_nice().value_or(kLeastPriority) == kLeastPriority;
+}
+
 SessionPriority::~SessionPriority() {
   if (before_) set_session_nice(*before_);
 }

@@ -17,4 +17,7 @@ class SessionPriority {
   std::optional<int> before_;
 };
 
+// For good, and only for a process that leads its session. False if the kernel has autogroups, and refuses.
+bool put_session_last();
+
 }  // namespace skein

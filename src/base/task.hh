@@ -30,6 +30,8 @@ class Task {
   }
   // How much longer than other tasks it is left to threads that have no window to run.
   virtual Nanos patience() const noexcept { return Nanos{0}; }
+  // Likewise, to the thread of the crew that ran it last.
+  virtual Nanos cost_of_moving() const noexcept { return Nanos{0}; }
   bool is_held() const noexcept { return is_held_.load(std::memory_order_relaxed); }
   // A turn has thrown, and there will be no other.
   bool is_broken() const noexcept { return is_broken_; }

@@ -101,6 +101,7 @@ enum class Rule : uint8_t {
   kLongWaitsKeepRoom,         // A terminal's packet that is not to be sent in time stays queued until then.
   kBegunIsSent,               // The limit on a wait ends with a packet's turn, unless an outage holds it.
   kLossTakesTerminalsQueues,  // In a rerun, what a synthetic terminal had queued for a lost satellite is cut.
+  kLikelyPairs,               // A sample that lists no pairs runs flows whole for those that may talk.
 };
 
 struct Waivers {

@@ -28,8 +28,7 @@ inline auto fields(BucketSample& r) {
                   r.queue_full, r.own_packets, r.backlog, r.is_own_link);
 }
 inline auto fields(LumpError& r) {
-  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.drops, r.undue_drops,
-                  r.by_spacing);
+  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.drops, r.wrong_fates);
 }
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);
@@ -54,12 +53,13 @@ inline auto fields(ReleaseCounts& r) {
   return std::tie(r.total, r.early, r.late, r.out_of_order, r.max_late);
 }
 inline auto fields(Totals& r) {
-  static_assert(sizeof(Totals) == 8 * (29 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
+  static_assert(sizeof(Totals) == 8 * (32 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
   return std::tie(r.synthetic, r.real, r.synthetic_hops, r.synthetic_delay_ns, r.synthetic_delay_ns_high,
                   r.synthetic_digest, r.real_late, r.emulator_drops, r.releases, r.synthetic_sent,
                   r.synthetic_received, r.real_sent, r.real_received, r.in_flight, r.real_late_drops,
                   r.real_slipped, r.synthetic_skipped, r.synthetic_looped, r.synthetic_dead_next_hop,
-                  r.real_late_at_endpoints, r.real_late_in_bursts);
+                  r.real_late_at_endpoints, r.real_late_in_bursts, r.synthetic_displaced,
+                  r.synthetic_copied_late, r.synthetic_delay_squares);
 }
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }
@@ -71,8 +71,15 @@ inline auto fields(RunHeader& r) {
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
                   r.has_controller, r.fleets, r.apps, r.least_sample, r.allows_lead, r.background.sample,
-                  r.background.lead, r.background.slack, r.background.withheld);
+                  r.background.lead, r.background.slack, r.background.withheld, r.demand_ends);
 }
+inline auto fields(DemandRow& r) {
+  DemandTally& t = r.tally;
+  return std::tie(r.entry, r.from, r.to, r.rate_bps, r.start, r.stop, t.delivered, t.queue_full, t.no_link,
+                  t.dropped_bytes, t.delivered_bytes, t.delay_us, t.delay_rest_ns, t.distance_m,
+                  t.least_delay, t.most_delay, t.bins);
+}
+inline auto fields(DemandRows& r) { return std::tie(r.first, r.rows); }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
 }
@@ -109,7 +116,7 @@ inline auto fields(LinkLoads& r) { return std::tie(r.start, r.end, r.links, r.fl
 inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
                   r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made, r.stolen_from_threads,
-                  r.lead_left, r.task_load);
+                  r.lead_left, r.task_load, r.absent, r.queued, r.threads);
 }
 inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
 inline auto fields(Takeover& r) { return std::tuple_cat(fields(r.move), std::tie(r.lost, r.back)); }

@@ -26,8 +26,8 @@ struct LumpError {
   Subject subject;
   uint64_t packets = 0;  // Only for an entry: those that came to their first router.
   Nanos wait{0};
-  uint64_t drops = 0;
-  int64_t undue_drops = 0, by_spacing = 0;  // Sums of LumpNoise::Error's, in millionths of a packet.
+  uint64_t drops = 0;       // Only older parts have any. They count as wrong, unless they are of lumps.
+  int64_t wrong_fates = 0;  // The sum of LumpNoise::Error's, in millionths of a packet.
 };
 
 // Sums of those.
@@ -36,8 +36,8 @@ struct LumpErrors {
 
   void add(const LumpError& more) {
     LumpError& sum = by_subject[more.subject];
-    sum = {more.subject,           sum.packets + more.packets,         sum.wait + more.wait,
-           sum.drops + more.drops, sum.undue_drops + more.undue_drops, sum.by_spacing + more.by_spacing};
+    sum = {more.subject, sum.packets + more.packets, sum.wait + more.wait, sum.drops + more.drops,
+           sum.wrong_fates + more.wrong_fates};
   }
 };
 

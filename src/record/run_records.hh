@@ -8,6 +8,7 @@
 #include "base/host_stall.hh"
 #include "model/scenario/background.hh"
 #include "model/topology/link_load.hh"
+#include "record/demand_rows.hh"
 #include "record/lump_error.hh"
 #include "record/records.hh"
 #include "record/user_second.hh"
@@ -25,7 +26,7 @@ struct Place {
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
-inline constexpr uint32_t kPartFormat = 9;
+inline constexpr uint32_t kPartFormat = 10;
 
 struct AppPlace {
   // For the controller's program, which runs on the first host that is up.
@@ -66,6 +67,7 @@ struct RunHeader {
   Background background;
   double least_sample = 1;   // That the scenario allows, if one would spare most of its work.
   bool allows_lead = false;  // The scenario has synthetic traffic, and nothing that a lead refuses.
+  std::vector<std::string> demand_ends;  // Their names. Empty if the run has no demands.csv.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -289,11 +291,11 @@ struct PartEnd {
 };
 
 // A record's position here is its tag on disk, so add new kinds only at the end.
-using Record =
-    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
-                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
-                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
-                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState,
-                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer, Doubt, LumpError>;
+using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                            AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
+                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
+                            Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
+                            FileTime, FileMove, FileState, EntryRound, HostStall, Takeover, UserSecond,
+                            LinkLoads, LoggedAnswer, Doubt, LumpError, DemandRows>;
 
 }  // namespace skein

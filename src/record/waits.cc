@@ -11,13 +11,14 @@ Nanos Waits::for_peers() const { return std::reduce(for_peer.begin(), for_peer.e
 Waits& Waits::operator+=(const Waits& later) {
   time = later.time;
   lead_left = std::min(lead_left, later.lead_left);
+  threads = std::max(threads, later.threads);
   if (later.span <= Nanos{0}) return *this;
   const double weight = to_seconds(later.span) / to_seconds(span + later.span);
   for (auto load : {&Waits::busiest_load, &Waits::mean_load, &Waits::task_load})
     this->*load += weight * (later.*load - this->*load);
-  for (auto sum :
-       {&Waits::span, &Waits::for_workers, &Waits::for_edge, &Waits::for_link_state, &Waits::behind,
-        &Waits::stolen, &Waits::crowded, &Waits::self_made, &Waits::stolen_from_threads})
+  for (auto sum : {&Waits::span, &Waits::for_workers, &Waits::for_edge, &Waits::for_link_state,
+                   &Waits::behind, &Waits::stolen, &Waits::crowded, &Waits::self_made,
+                   &Waits::stolen_from_threads, &Waits::absent, &Waits::queued})
     this->*sum += later.*sum;
   for (unsigned host = 0; host < kMaxHosts; ++host) for_peer[host] += later.for_peer[host];
   return *this;

@@ -30,6 +30,10 @@ struct Waits {
   Nanos crowded{0};      // How long applications kept its threads from their cores, summed. Likewise.
   Nanos self_made{0};    // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
   Nanos stolen_from_threads{0};  // Of `stolen`, the most that the scheduler's threads can have lost.
+  // How long those threads were off their cores in stretches that can make a packet late, summed, and for how
+  // much of that other threads had the cores. `threads` is 0 if these were not measured.
+  Nanos absent{0}, queued{0};
+  uint32_t threads = 0;
   // The least by which the background was ahead of the clock, if it has a lead. Negative once that is used
   // up.
   Nanos lead_left = Nanos::max();

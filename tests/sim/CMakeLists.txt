@@ -7,7 +7,7 @@ find_package(Boost REQUIRED COMPONENTS context)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(simulator ${sources})
 target_include_directories(simulator PRIVATE "${PROJECT_SOURCE_DIR}/tests")
-target_link_libraries(simulator PRIVATE skein_client Boost::context CLI11::CLI11)
+target_link_libraries(simulator PRIVATE skein_sweep Boost::context CLI11::CLI11)
 set_target_properties(simulator PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
 add_dependencies(unit_tests simulator)
 

@@ -14,16 +14,16 @@ struct Options {
 };
 
 // Returns how many seeds failed.
-uint64_t play_seeds(const std::string& name, const std::function<void(Simulation&)>& play,
-                    const Options& options) {
-  uint64_t failed = 0;
+uint64_t play_seeds(const std::string& name, const World& world, const Options& options) {
+  const uint64_t stride = options.world.empty() ? world.stride : 1;
+  uint64_t failed = 0, played = 0;
   std::map<std::string, uint64_t> counts;
-  for (uint64_t seed = options.from; seed < options.from + options.seeds; ++seed) {
+  for (uint64_t seed = options.from; seed < options.from + options.seeds; seed += stride, ++played) {
     Simulation simulation(seed, options.trace);
-    play(simulation);
+    world.play(simulation);
     if (options.twice) {
       Simulation again(seed, false);
-      play(again);
+      world.play(again);
       simulation.require(again.digest() == simulation.digest(), "a second run of the seed differs");
     }
     for (const auto& [what, count] : simulation.counts()) counts[what] += count;
@@ -34,7 +34,7 @@ uint64_t play_seeds(const std::string& name, const std::function<void(Simulation
     }
   }
   for (const auto& [what, count] : counts) fmt::print("{:>10}  {}\n", count, what);
-  fmt::print("{}: {} of {} seeds failed\n", name, failed, options.seeds);
+  fmt::print("{}: {} of {} seeds failed\n", name, failed, played);
   return failed;
 }
 
@@ -55,8 +55,8 @@ int main(int argc, char** argv) try {
   spdlog::set_pattern("             log: %v");
 
   uint64_t failed = 0;
-  for (const auto& [name, play] : World::all()) {
-    if (options.world.empty() || options.world == name) failed += play_seeds(name, play, options);
+  for (const auto& [name, world] : World::all()) {
+    if (options.world.empty() || options.world == name) failed += play_seeds(name, *world, options);
   }
   return failed == 0 ? 0 : 1;
 } catch (const std::exception& error) {

@@ -516,6 +516,35 @@ def test_nothing_is_delivered_to_a_machine_that_has_left(skein, lab):
     assert ends_of_datagrams(skein, lab.run) == ["no_route"]
 
 
+@pytest.mark.parametrize("lab", [{"nat": True}], indirect=True)
+@pytest.mark.parametrize(
+    "address, where, change",
+    [
+        ("10.16.0.200", "a", "ip route add 10.16.0.200 via 10.16.0.77"),
+        ("10.16.0.200", "a", "ip route add blackhole 10.16.0.192/26"),
+        ("192.168.5.2", "a", "ip route add blackhole 192.168.5.2"),
+        ("10.16.0.200", "machine", "ip address flush dev leased"),
+    ],
+    ids=["diverted", "blackhole", "own_prefix", "given_up"],
+)
+def test_what_a_nat_passes_to_nobody_is_lost_while_every_cable_is_up(skein, lab, address, where, change):
+    lab.attach("--tap", "leased")
+    on(skein, "a", *"ip route add 192.168.5.0/24 dev lan".split())
+    lab.machine(
+        f"""ip link set leased up; ip address add {address}/24 dev leased
+        ip route add default via 10.16.0.1 dev leased onlink; {python(CALL_FROM_7000)}; {ASK} 10.0.0.2"""
+    )
+    send(skein, "v", (7, 7000), ["10.0.0.1"], 1)
+    if where == "a":
+        on(skein, "a", *change.split())
+    else:
+        lab.machine(change)
+        on(skein, "a", *"ip neighbour flush dev lan".split())
+        time.sleep(1.1)  # skein asks the endpoint about a neighbour once a second.
+    send(skein, "v", (7, 7000), ["10.0.0.1"], 1)
+    assert ends_of_datagrams(skein, lab.run) == ["delivered", "no_route"]
+
+
 def test_a_container_learns_its_routers_new_hardware_address(skein, lab):
     container = lab.container()
     lab.attach("--netns", container.pid)

@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from support.images import busybox, save_image
 from support.network import needs_delay_line
 from support.program import BAD_INPUT, REPOSITORY
 from support.scenario import SHELL, background_load, endpoint, scenario
@@ -154,6 +155,9 @@ def test_check_refuses_what_a_run_refuses(skein, settings, options):
     "path", sorted(REPOSITORY.glob("examples/*/*.toml")), ids=lambda path: path.parent.name
 )
 def test_every_example_passes(skein, path):
+    if path.name == "container.toml":  # Its first line has the user make this image.
+        save_image(skein.folder / "busybox.tar", busybox(), Cmd=["sh"])
+        path = shutil.copy(path, skein.folder)
     assert "is valid" in skein("check", path).stdout
 
 

@@ -33,6 +33,16 @@ CELLS = {
 }
 
 
+def newest_heard_before(evidence, instant):
+    """When it was sent. That is how far the run had got, which on busy cores is well behind the clock."""
+    return max(
+        evidence.run_time(datagram.sender, datagram.sent.before)
+        for datagram in evidence.datagrams
+        for receiver, received in datagram.receipts
+        if datagram.sent and evidence.run_time(receiver, received.at) < instant
+    )
+
+
 def assert_loss_is_accounted_for(trial, result, victims):
     evidence = trial.check(result)
     assert result.lost_hosts == set(victims)
@@ -45,7 +55,8 @@ def assert_loss_is_accounted_for(trial, result, victims):
         for lost in host["endpoints_down"]:
             assert lost["unrecorded_after_ns"] > fault - 1e9, "its entries were not streamed to another host"
     # Losing a host costs only what was in flight by then, and what needed that host afterwards.
-    assert all(row["sent_ns"] > fault - 1e9 for row in result.packets if row["fate"] == "host_lost")
+    first_lost = min(row["sent_ns"] for row in result.packets if row["fate"] == "host_lost")
+    assert first_lost > newest_heard_before(evidence, fault) - 0.9e9
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import contextlib
 import os
 import shlex
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -49,6 +50,9 @@ def test_a_host_divides_its_machine_unasked(skein, workers, left, is_bound):
     assert cores_of(thread for thread in threads if thread.name == "skein-worker") == (
         set(machine) - theirs if is_bound else set(machine)
     )
+    hurry = [*skein.prefix, "/usr/bin/python3", "-c", "import os; os.setpriority(os.PRIO_PROCESS, 0, -1)"]
+    if is_bound and subprocess.run(hurry, capture_output=True).returncode == 0:
+        assert all(thread.nice < 0 for thread in threads if thread.name == "skein-worker")
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it needs two cores")

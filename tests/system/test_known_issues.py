@@ -16,7 +16,7 @@ def marked():
 
 def test_each_open_bug_has_a_line_and_a_test():
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]
-    lines = re.findall(r"^- .*?(?:\(`([\w-]+)`\))?$", section.partition("\n### Limits")[0], re.M)
+    lines = re.findall(r"^- .*?(?:\(`([\w-]+)`\))?$", section, re.M)
     assert sorted(lines) == sorted(marked())
     assert [name for name in lines if not (REPOSITORY / f"journal/bugs/{name}.md").exists()] == []
 

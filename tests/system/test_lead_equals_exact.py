@@ -125,6 +125,25 @@ def test_a_random_world(skein, seed):
     assert 0 < exact.summary["real"]["delivered"] < len(packets)
 
 
+@pytest.mark.parametrize("seed, hosts", [(0, 1), (1, 1), (13, 1), (2, 2)])
+def test_a_random_world_with_cells_that_have_no_endpoint(skein, seed, hosts):
+    draw = random.Random(seed)
+    settings = random_world(draw)
+    for group in settings["terminals"]:
+        group["radius"] = "100 km"
+    rates = {"up_rate": "9 Mbit/s", "down_rate": "7 Mbit/s"}
+    settings["cells"] = [
+        {"members": group, "sharing": draw.choice(["fair", "fifo"]), **rates}
+        for group in ("west", "east", "south")
+    ]
+    packets = [one for pair in ("we", "ew", "sv", "vs") for one in poisson(draw, pair, 3e6, 900 * MS, 1000)]
+    exact = send(skein, settings, packets)
+    ahead = send(skein, {**settings, "background": {"lead": "150 ms", "hot": "0 %"}}, packets, hosts=hosts)
+    assert real_rows(ahead) == real_rows(exact)
+    assert exact.summary["real"]["queue_full"] > 0
+    assert ahead.summary["synthetic"] == skein.run(settings, "--offline").summary["synthetic"]
+
+
 def test_routers_and_totals_count_each_packet_once(skein):
     """With room for all, real packets alter no synthetic packet's way."""
     settings = world(

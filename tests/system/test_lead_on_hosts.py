@@ -4,9 +4,10 @@ import random
 import signal
 
 import pytest
+from harness.lead_cases import Ring, ring_settings
 from support.congestion import congested_scenario
 from support.offline import MS, send, stream, world
-from support.program import BAD_INPUT, DEGRADED, FINISHED
+from support.program import BAD_INPUT, DEGRADED, FINISHED, LATE
 from support.scenario import background_load, scenario
 from support.waiting import wait_until
 from test_lead_equals_exact import poisson, random_world, real_rows
@@ -30,13 +31,13 @@ def random_case(seed, **background):
     return settings, ahead, packets, {"hosts": draw.choice([2, 3, 4]), "workers": draw.choice([1, 2])}
 
 
-# No copy is parked. Only load along a path, or a move, parks a packet before it is copied.
 @pytest.mark.parametrize(
     "seed, slack", [(0, 0), (1, 0), (2, 0), (13, 0), (166, 0), (3, 20), (4, 1), (13, 100)]
 )
 def test_with_every_bucket_hot_it_is_the_exact_model(skein, seed, slack):
     settings, ahead, packets, layout = random_case(seed, hot="0 %", slack=f"{slack} ms")
-    exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout)
+    exact, spread = send(skein, settings, packets), send(skein, ahead, packets, **layout, expect=FINISHED)
+    assert all("slack displaced" in reason for reason in spread.summary["reasons"])
     assert real_rows(spread) == real_rows(exact)
     assert spread.table("hops") == exact.table("hops")
 
@@ -58,19 +59,6 @@ def test_with_cold_buckets_and_learnt_pairs_it_equals_one_host(skein, seed):
 def with_hosts(a, v):
     endpoints = [{"name": "a", "lat": 47, "lon": 7, "host": a}, {"name": "v", "gateway": "g", **v}]
     return world(endpoints=endpoints, background={"lead": "100 ms"})
-
-
-@pytest.mark.parametrize("moves, dilation", [(True, 0), (True, 30), (False, 30)])
-def test_packets_are_rough_after_a_move_under_slack(skein, moves, dilation):
-    """The move changes how long synthetic packets are parked, so links get a burst or a gap."""
-    cuts = [{"at": "0 s", "hosts": "0*288 1*288"}, {"at": "500 ms", "hosts": "1*288 0*288"}]
-    background = {"lead": "100 ms", "slack": "20 ms", "cuts": cuts if moves else cuts[:1]}
-    packets = stream("a", "v", 20 * MS, 1500 * MS, start=MS)
-    time = {"dilation": dilation, "epoch": "20 ms"}  # At 30, a regular slot starts with the move.
-    result = send(skein, world(background=background, time=time), packets, hosts=2, expect=FINISHED)
-    rough = [row["sent_ns"] // MS for row in result.packets if row["rough"]]
-    assert rough == (list(range(501, 860, 20)) if moves else [])
-    assert result.summary["verdict"] == ("late" if moves else "valid")
 
 
 def test_every_endpoint_goes_where_one_asks_to_be(skein):
@@ -123,7 +111,7 @@ def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     hosts.signal(others, signal.SIGCONT)
     hosts.skein("stop", *hosts.options)
     result = run.result()
-    assert result.hosts[front]["waits"]["least_lead_left_ns"] < 9500 * MS
+    assert 0 < result.hosts[front]["waits"]["least_lead_left_ns"] < 9500 * MS
     assert not any(name in reason for name in others for reason in result.summary["reasons"])
     assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
@@ -144,6 +132,7 @@ def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background)
     hosts = machines(3)
     run, front = start_pings(hosts, "4 s", background)
     victim = next(name for name in hosts.names if name != front)
+    before = wait_until(lambda: status(hosts)["real"]["delivered"], "the pings")
     hosts.signal([victim], signal.SIGSTOP)
     wait_until(lambda: f"lost {victim}" in hosts.hosts[front].output, "the loss")
     hosts.kill([victim])
@@ -152,6 +141,8 @@ def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background)
     result = stop_after(hosts, run, back / 1e9 + 2)
     assert result.lost_hosts == {victim}
     assert all(row["fate"] == "delivered" or row["detail"] for row in result.packets)
+    earliest = sorted(delivered(result, 0), key=lambda row: row["due_ns"])[:before]
+    assert {bool(row["rough"]) for row in earliest} == {False}
     # The others go on for a lookahead and the slack past what they last heard.
     assert all(row["rough"] for row in delivered(result, lost + 100 * MS, back + 100 * MS))
     assert {bool(row["rough"]) for row in delivered(result, back + 200 * MS)} == {False}
@@ -192,6 +183,19 @@ def test_the_others_finish_when_the_fronts_host_dies(machines, options):
     assert {each["name"] for each in result.hosts[front]["endpoints_down"]} >= {"london", "new-york"}
 
 
+@pytest.mark.faults
+@pytest.mark.no_moves
+def test_an_offline_run_outlives_a_host_without_the_front(machines):
+    hosts = machines(3)
+    hosts.start()
+    settings = scenario(duration="24 h", background={"lead": "100 ms"}, **background_load())
+    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    front = hosts.skein.wait_for_run_time(run, 1, *hosts.options)["front_host"]
+    victim = next(name for name in hosts.names if name != front)
+    hosts.kill([victim])
+    assert stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 3).lost_hosts == {victim}
+
+
 @pytest.mark.parametrize("seed", range(300, 306))
 def test_a_slot_that_starts_only_for_a_move_changes_no_answer(skein, seed):
     """Without slack, no result lists its moves. On one host nothing is parked, and each cut starts a slot."""
@@ -201,3 +205,26 @@ def test_a_slot_that_starts_only_for_a_move_changes_no_answer(skein, seed):
     table = write_table(skein, packets)
     still, moved = (skein.run(each, "--offline", "--packets", table) for each in (ahead, moving))
     assert moved.packets == still.packets
+
+
+def test_packets_that_meet_the_burst_of_a_move_at_a_cold_link_are_rough(skein):
+    """The background is parked twice on its way to a narrow link, until a move ends that. For two slacks the
+    link then gets its load twice over."""
+    settings = {
+        **ring_settings(Ring([3], [(0, 5, 1)], [(2, 5)]), 60, real_mbps=1, size="100 B"),
+        "duration": "2 s",
+    }
+    cuts = [{"at": "0 s", "hosts": "0*1 1*1 0*22"}, {"at": "1 s", "hosts": "0*12 1*12"}]
+    background = {"lead": "1 s", "pairs": [["e2", "e5"]], "slack": "20 ms", "cuts": cuts}
+    table = write_table(skein, ((at, "e2", "e5", 60) for at in range(100 * MS, 1900 * MS, MS)))
+    exact = skein.run(settings, "--offline", "--packets", table)
+    moved = skein.run(
+        {**settings, "background": background}, "--offline", "--packets", table, "--hosts", 2, expect=LATE
+    )
+    errors = {True: [], False: []}
+    for row, true in zip(moved.packets, exact.packets, strict=True):
+        errors[bool(row["rough"])].append(abs(row["wait_ns"] - true["wait_ns"]))
+        assert not row["rough"] or 950 * MS < row["sent_ns"] < 1200 * MS
+    assert max(errors[True]) > 2 * MS, "the move must make a queue"
+    assert max(errors[False]) < MS / 4
+    assert any("were rough" in reason for reason in moved.summary["reasons"])

@@ -54,7 +54,7 @@ def test_pages_that_code_and_scenarios_name_exist():
     assert named and [name for name in named if not (REPOSITORY / name).exists()] == []
 
 
-@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs", "journal/logs"])
 def test_the_journals_index_has_every_entry(folder):
     index = REPOSITORY / folder / "README.md"
     assert {page.name for page in index.parent.glob("*.md")} - {index.name, *links(index)} == set()

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 import shutil
 import subprocess
 
@@ -66,6 +67,11 @@ def assert_keeps_every_file(result, told, at_least):
             assert_keeps(rows_of(result, name), rows_of(told, name))
         elif name.suffix == ".json":
             assert_keeps(*(json.loads((folder / name).read_text()) for folder in (result, told)))
+        elif name.name == ".skein.sums":  # The report holds this release's scripts.
+            ours, theirs = (
+                re.sub(rb"\w+ +report.html", b"", (folder / name).read_bytes()) for folder in (result, told)
+            )
+            assert ours == theirs
         else:
             assert (result / name).read_bytes() == (told / name).read_bytes(), name
 
@@ -125,6 +131,22 @@ def test_a_run_that_was_saved_with_a_proof_opens_whole(skein):
     assert result.summary["proof"] == "replayed" and any(row["off_ns"] for row in result.packets)
     assert_keeps(result.summary, json.loads((proved / "told/summary.json").read_text()))
     assert_keeps(rows_of(result.folder), rows_of(proved / "told"))
+
+
+def test_a_run_with_slack_keeps_the_verdict_that_it_had_before_displaced_packets_were_counted(skein):
+    unpack(skein, "slack-format-9")
+    shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
+    skein("fetch", "last", "--out", "result")
+    assert_keeps_every_file(skein.folder / "result", skein.folder / "told", at_least=10)
+    assert Result(skein.folder / "result").summary["verdict"] == "valid"
+
+
+def test_a_sample_of_format_11_opens_whole_and_replays_with_no_flow_run_whole(skein):
+    unpack(skein, "sample-format-11")
+    shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
+    skein("fetch", "last", "--out", "result")
+    assert_keeps_every_file(skein.folder / "result", skein.folder / "told", at_least=10)
+    assert skein("replay", "result", "--json").json()["identical"]
 
 
 def test_a_loose_run_opens_whole_and_its_scenario_runs_in_exact_order(skein):

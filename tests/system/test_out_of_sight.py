@@ -12,10 +12,10 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.faults
 
 
-def start_long_run(cluster, hosts, **settings):
+def start_long_run(cluster, hosts, *further, **settings):
     """Returns the client and the run's id."""
     cluster.start()
-    options = "--hosts", hosts, "--sync", "exact", *cluster.options
+    options = "--hosts", hosts, "--sync", "exact", *further, *cluster.options
     client = cluster.skein.start_run(scenario(duration="600 s", **settings), *options)
     return client, cluster.skein.wait_for_run_time(client, 0.1, *cluster.options)["run"]
 
@@ -121,9 +121,51 @@ def test_ctrl_c_during_a_long_cut_is_passed_on_afterwards(skein, machines):
 
 def test_a_client_that_reaches_no_host_says_that_the_run_may_go_on(skein, machines):
     cluster = machines(1)
-    client, _ = start_long_run(cluster, 1)
+    client, _ = start_long_run(cluster, 1, "--patience", 1)
     cluster.network.cut(["client"], ["h0"])
     assert "may be going on: h0 did not answer" in client.wait(INCOMPLETE).stderr
+
+
+@pytest.mark.parametrize("has_ended", [False, True], ids=["going on", "saved meanwhile"])
+def test_a_client_that_loses_its_network_finds_its_run_again(skein, machines, has_ended):
+    cluster = machines(3)
+    client, run = start_long_run(cluster, 2, "--patience", 600)
+    cluster.network.cut(["client"], cluster.names)
+    if has_ended:
+        ask_from("h0", cluster, "stop")
+    wait_until(lambda: "no host answers" in client.stderr, "the client to wait", timeout=180)
+    if has_ended:
+        wait_until(
+            lambda: ask_from("h0", cluster, "runs", "--json").json()[0]["state"] == "saved", "the save"
+        )
+    cluster.network.heal()
+    if not has_ended:
+        skein("stop", *cluster.options)
+    assert client.result((*FINISHED, DEGRADED)).summary["run"] == run
+    assert "saved: run" in client.stdout and "not saved" not in client.stdout
+
+
+def test_a_client_that_loses_its_network_in_a_download_gets_its_files(skein, machines):
+    cluster = machines(2)
+    cluster.start()
+    cluster.network.shell("tc qdisc add dev to-client root tbf rate 1mbit burst 32k latency 50ms")
+    video = {"on": "london", "name": "video", "command": "head -c 20000000 /dev/urandom > $SKEIN_OUT/video"}
+    client = skein.start_run(scenario(end_with="video", apps=[video]), "--patience", 600, *cluster.options)
+
+    def bytes_sent():
+        return int(
+            cluster.network.shell("tc -s qdisc show dev to-client").stdout.split("Sent ")[1].split()[0]
+        )
+
+    wait_until(lambda: any(cluster.disks["h0"].folder.glob("store/runs/*/revision-*")), "the result")
+    before = bytes_sent()
+    wait_until(lambda: bytes_sent() > before + 300_000, "the download")
+    cluster.network.cut(["client"], cluster.names)
+    wait_until(lambda: "no host answers" in client.stderr, "the client to wait")
+    cluster.network.shell("tc qdisc del dev to-client root")
+    cluster.network.heal()
+    client.result()
+    assert next(client.out.rglob("video/video")).stat().st_size == 20_000_000
 
 
 def leave_h2_alone_in_a_run(cluster):

@@ -107,6 +107,32 @@ def test_a_connection_that_begins_before_a_links_table_has_new_options_degrades_
     assert any(reason.startswith("a TCP connection on a.x") for reason in reasons_for_degraded(skein, run))
 
 
+@pytest.mark.parametrize("queue", ["tbf rate 8bit burst 1500 limit 1mb", "pfifo limit 0"])
+@pytest.mark.parametrize(
+    "version, server, connects", [(4, "10.0.0.2", True), (6, "fd00::2", True), (4, "10.0.0.2", False)]
+)
+def test_so_does_one_whose_syn_the_endpoints_own_queue_holds_back(skein, queue, version, server, connects):
+    run = start_with_listener(skein, {"links": LINKS})
+    family = "socket.AF_INET6" if version == 6 else "socket.AF_INET"
+    program = f"""
+import os, socket
+for _ in range(3):
+    socket.socket({family}, socket.SOCK_DGRAM).sendto(bytes(1400), ("{server}", 9))
+own = socket.socket({family}, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+if {connects}:
+    own.connect_ex(("{server}", 9000))
+os.system('''ip -{version} route change $(ip -{version} route show default | head -1) advmss 1000
+    until ip -{version} route show table 1000 | grep -q advmss; do sleep 0.01; done
+    ip route add 172.16.0.0/24 dev x; until ip route show table 1000 | grep -q ^172; do sleep 0.01; done''')
+"""
+    shell(skein, "a", f"tc qdisc add dev x root {queue}")
+    on(skein, "a", "python3", "-Sc", program)
+    if connects:
+        assert any(each.startswith("a TCP connection on a.x") for each in reasons_for_degraded(skein, run))
+    else:
+        finish(skein, run)
+
+
 def test_a_links_table_follows_more_changes_than_skein_hears_of(skein):
     run = start(skein, {"a": {"links": LINKS}}, hosts=1)
     routes = [f"172.16.{n >> 8}.{n & 255} dev y via 10.255.255.254 rto_min 50ms" for n in range(3000)]

@@ -8,6 +8,7 @@ import signal
 import statistics
 
 import pytest
+from support.images import busybox, save_image
 from support.program import REPOSITORY
 from support.waiting import wait_until
 
@@ -16,6 +17,7 @@ STUDIES = {
     "transports": "test_studies.py",
     "video-call": "test_video_call.py",
     "hot-spot": "test_balance_by_load.py",
+    "matrix": "test_matrix.py",
     "controller": "test_controller.py",
     "orbit": "test_orbit.py",
     "failover": "test_failover_example.py",
@@ -85,10 +87,17 @@ def run_until(skein, recipe, name, is_enough):
 
 
 def test_a_container_fetches_a_page_across_the_constellation(skein):
+    save_image(skein.folder / "busybox.tar", busybox(), Cmd=["sh"])
+    result = skein.run((RECIPES / "container.toml").read_text(), "--set", "duration=600s")
+    assert (result.folder / "apps/client/page").read_text() == "server\n"
+    assert any(row["dst_port"] == 80 for row in result.packets)
+
+
+def test_the_container_recipe_of_0_5_1_still_works(skein):
     for folder in ("bin", "etc", "proc", "dev"):
         (skein.folder / "rootfs" / folder).mkdir(parents=True)
     shutil.copy("/bin/busybox", skein.folder / "rootfs/bin/wget")
-    recipe = (RECIPES / "container.toml").read_text()
+    recipe = (REPOSITORY / "tests/data/container-0.5.1.toml").read_text()
     result = run_until(skein, recipe, "container/index.html", lambda page: "</html>" in page)
     assert "rootfs/" in (result.folder / "apps/container/index.html").read_text()
     assert any(row["dst_port"] == 8000 for row in result.packets)

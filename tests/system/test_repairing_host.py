@@ -1,5 +1,8 @@
 """A host that is repairing its store holds up nothing that the others can do."""
 
+from pathlib import Path
+
+import pytest
 from support.program import FINISHED
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -27,3 +30,117 @@ def test_commands_go_to_the_other_hosts_and_a_run_that_needs_it_waits(skein, mac
     wait_until(lambda: "waiting for the repair of the store on h0" in on_all.stderr, "the run to wait")
     lab.network.shell("tc qdisc del dev to-h0 root")
     assert "running without" not in on_all.wait(FINISHED).stderr
+
+
+def bytes_read(host):
+    return int(Path(f"/proc/{host.process.pid}/io").read_text().split("rchar: ")[1].split()[0])
+
+
+def save_a_video(skein, lab, size):
+    video = {"on": "london", "name": "video", "command": f"head -c {size} /dev/urandom > $SKEIN_OUT/video"}
+    return skein.run(scenario(duration="600 s", end_with="video", apps=[video]), *lab.options)
+
+
+def test_a_copy_is_sent_once_however_many_hosts_repair(skein, machines):
+    size = 8_000_000
+    lab = machines(3)
+    lab.start()
+    save_a_video(skein, lab, size)
+    lab.kill(["h0"])
+    lab.disks["h0"].wipe()
+    lab.network.shell("tc qdisc add dev to-h0 root tbf rate 32mbit burst 64k latency 200ms")
+    lab.kill(["h1", "h2"])
+    lab.start()
+    skein("cluster", "up", lab.file)
+    assert max(path.stat().st_size for path in lab.disks["h0"].folder.glob("store/runs/*/files-*")) > size
+    sent = lab.network.shell("tc -s qdisc show dev to-h0").stdout.split("Sent ")[1].split()[0]
+    assert int(sent) < 1.5 * size
+
+
+def test_up_makes_no_host_in_a_run_read_its_store(skein, machines):
+    size = 16_000_000
+    lab = machines(1)
+    lab.start()
+    save_a_video(skein, lab, size)
+    client = skein.start_run(scenario(duration="600 s"), *lab.options)
+    skein.wait_for_run_time(client, 0.1, *lab.options)
+    before = bytes_read(lab.hosts["h0"])
+    skein("cluster", "up", lab.file)
+    assert bytes_read(lab.hosts["h0"]) - before < size / 2
+
+
+def test_up_makes_no_host_that_stayed_up_read_its_store(skein, machines):
+    size = 16_000_000
+    lab = machines(1)
+    lab.start()
+    save_a_video(skein, lab, size)
+    before = bytes_read(lab.hosts["h0"])
+    skein("cluster", "up", lab.file)
+    assert bytes_read(lab.hosts["h0"]) - before < size / 2
+
+
+def flip_a_bit(file, place):
+    """Returns what the file held."""
+    sound = file.read_bytes()
+    file.chmod(0o600)
+    with file.open("r+b") as opened:
+        opened.seek(place)
+        opened.write(bytes([sound[place] ^ 1]))
+    return sound
+
+
+def largest_output(folder, run="*"):
+    return max(folder.glob(f"store/runs/{run}/files-*"), key=lambda path: path.stat().st_size)
+
+
+def test_up_finds_damage_that_lies_deep_in_the_store_of_a_host_that_stayed_up(skein, machines):
+    lab = machines(2)
+    lab.start()
+    save_a_video(skein, lab, 40_000_000)
+    copy = largest_output(lab.disks["h0"].folder)
+    sound = flip_a_bit(copy, 39_000_000)
+    skein("cluster", "up", lab.file)
+    is_mended = copy.read_bytes() == sound
+    assert is_mended
+
+
+@pytest.mark.parametrize("vouched_by", ["cluster up", "ready"])
+def test_two_disks_may_be_lost_once_a_host_is_back_with_its_oldest_result_damaged(
+    skein, machines, vouched_by
+):
+    lab = machines(3)
+    lab.start()
+    oldest = save_a_video(skein, lab, 100_000)
+    save_a_video(skein, lab, 70_000_000)
+    lab.kill(["h0"])
+    flip_a_bit(largest_output(lab.disks["h0"].folder, oldest.summary["run"]), 50_000)
+    lab.start(["h0"], wait=vouched_by == "ready")
+    if vouched_by == "cluster up":
+        wait_until(lambda: "is listening" in lab.hosts["h0"].stderr, "h0 to listen")
+        skein("cluster", "up", lab.file)
+
+    lab.kill(["h1", "h2"])
+    for name in "h1", "h2":
+        lab.disks[name].wipe()
+    lab.start()
+    skein("fetch", oldest.summary["run"], "--out", "fetched", *lab.options, expect=FINISHED)
+    video = "apps/video/video"
+    is_whole = (skein.folder / "fetched" / video).read_bytes() == (oldest.folder / video).read_bytes()
+    assert is_whole
+
+
+@pytest.mark.faults
+def test_up_waits_for_the_end_of_a_run_to_have_a_changed_file_read(skein, machines):
+    lab = machines(2)
+    lab.start()
+    save_a_video(skein, lab, 100_000)
+    copy = largest_output(lab.disks["h0"].folder)
+    client = skein.start_run(scenario(duration="600 s", host_timeout="30 s"), *lab.options, "--hosts", 2)
+    skein.wait_for_run_time(client, 0.1, *lab.options)
+    sound = flip_a_bit(copy, 50_000)
+    up = skein.start("cluster", "up", lab.file)
+    wait_until(lambda: "waiting for the check of the store on h0," in up.stderr, "`up` to wait")
+    assert "is damaged" not in lab.hosts["h0"].stderr
+    skein("stop", *lab.options)
+    up.wait(0)
+    assert copy.read_bytes() == sound

@@ -36,6 +36,16 @@ def test_a_result_of_another_release_that_differs_is_told_of_both_versions(skein
     assert reasons(own, "1" * 16, 7) == ["the run says that it was exact, but its synthetic digest differs"]
 
 
+def test_a_result_of_an_earlier_build_of_this_version_that_differs_is_told_so(skein):
+    result = skein.run(scenario(duration="1 s", background={"lead": "500 ms"}), "--offline")
+    summary = {**result.summary, "part_format": 9}
+    summary["synthetic"] = {**summary["synthetic"], "digest": "1" * 16}
+    (result.folder / "summary.json").write_text(json.dumps(summary))
+    differs, why = skein("replay", result.folder, "--json", expect=7).json()["reasons"]
+    assert differs == "the run says that it was repeatable, but its synthetic digest differs"
+    assert f"between skein {summary['version']} (part format 9), which made the run, and" in why
+
+
 def test_a_results_scenario_may_be_longer_than_a_users_file(skein):
     head = skein.write(scenario(duration="1 s", format=5)).read_text()  # It rounds such short events.
     rows = "".join(

@@ -13,7 +13,10 @@ RATE = 400e6  # Of the one satellite that everything passes.
 
 
 def busy_satellite(load, size=250, sample=1, **more):
-    """Synthetic packets come to it as a Poisson stream, and no other bucket holds any up."""
+    """Synthetic packets come to it as a Poisson stream, and no other bucket holds any up.
+
+    No pair is listed, so they stay lumps there.
+    """
     fast = {"rate": "1 Tbit/s"}
     settings = {
         "satellite": {"rate": f"{RATE} bit/s", "queue": "20 ms"},
@@ -22,7 +25,7 @@ def busy_satellite(load, size=250, sample=1, **more):
         "terminal": {"up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"},
         "terminals": [{"name": "homes", "count": 50, "lat": 48, "lon": 8, "radius": "1 km"}],
         "traffic": [{"from": "gateway", "to": "homes", "rate": f"{load * RATE} bit/s", "size": f"{size} B"}],
-        "background": {"sample": sample},
+        "background": {"sample": sample, "pairs": []},
         "record": {},
     }
     return world({"lat": 48, "lon": 8}, **settings | more)
@@ -70,9 +73,10 @@ def test_a_sampled_packet_takes_only_its_own_time_on_idle_links_or_its_delay_is_
     settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "40 Mbit/s"})
     whole, sampled = (skein.run(settings, "--offline", "--sample", k).summary["synthetic"] for k in (1, 0.3))
     # A lump would add 0.77 ms.
-    assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
+    assert sampled["rough_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
     slower = skein.run(settings, "--offline", "--sample", 0.3, "--set", "terminal.down_rate=10 Mbit/s")
     assert slower.summary["synthetic"]["mean_delay_ns"] is None
+    assert "rough_delay_ns" not in slower.summary["synthetic"]
 
 
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
@@ -126,6 +130,21 @@ def test_too_small_a_sample_is_refused_with_the_least(skein, command):
     words = [skein.folder / word if word == "study" else word for word in command]
     refusal = skein(*words, skein.write(busy_satellite(0.5)), "--sample", 0.04, expect=BAD_INPUT)
     assert "the least sample is 0.05" in refusal.stderr
+
+
+def test_a_file_may_have_pairs_and_hot_but_leave_the_sample_to_the_command(skein):
+    settings = busy_satellite(0.5)
+    pair = [each["name"] for each in settings["endpoints"][:2]]
+    ready = skein.write(settings | {"background": {"pairs": [pair], "hot": "40 %"}})
+    plain = skein.write(settings | {"background": {}})
+
+    def synthetic(file, *options):
+        return json.loads(skein("run", file, "--offline", "--json", *options).stdout)["synthetic"]
+
+    whole = synthetic(plain)
+    assert synthetic(ready) == whole
+    # The pair passes the busy satellite, so every flow runs whole.
+    assert synthetic(ready, "--sample", 0.1)["offered"] == whole["offered"]
 
 
 def test_a_sweep_varies_the_sample(skein):

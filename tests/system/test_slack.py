@@ -32,6 +32,10 @@ def digest(result):
     return result.summary["synthetic"]["digest"]
 
 
+def delay(synthetic):
+    return synthetic.get("rough_delay_ns", synthetic["mean_delay_ns"])
+
+
 def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
     run = skein.start_run(world(), *OFFLINE)
     result = run.result(VALID)
@@ -48,7 +52,7 @@ def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
     assert exact.summary["exact"] and digest(exact) != digest(result)
     ours, theirs = result.summary["synthetic"], exact.summary["synthetic"]
     assert ours["offered"] == theirs["offered"]
-    assert ours["mean_delay_ns"] == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
+    assert delay(ours) == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
 
 
 def test_load_along_a_path_is_parked_on_its_way_to_its_keeper(skein):
@@ -62,7 +66,7 @@ def test_load_along_a_path_is_parked_on_its_way_to_its_keeper(skein):
         for slack in ("20ms", "0s")
     )
     assert parked["digest"] != exact["digest"] and parked["delivered"] == exact["delivered"] > 0
-    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=500_000)
+    assert delay(parked) == pytest.approx(exact["mean_delay_ns"], abs=500_000)
 
 
 def test_a_cut_holds_from_the_next_epochs_start(skein):
@@ -91,7 +95,7 @@ def test_a_nearly_full_link_loses_and_delays_no_more(skein):
     settings = across_the_ring(196, time={"dilation": 1}, handover={"slot": "2 s"}, events=[narrow])
     exact, parked = exact_and_parked(skein, settings)
     assert parked["queue_full"] == pytest.approx(exact["queue_full"], abs=exact["offered"] / 10_000)
-    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=50_000)
+    assert delay(parked) == pytest.approx(exact["mean_delay_ns"], abs=50_000)
 
 
 def test_a_handover_drops_no_more_packets_in_flight(skein):
@@ -209,5 +213,7 @@ def test_real_packets_are_refused(skein):
     table = skein.folder / "packets.csv"
     table.write_text("sent_ns,from,to,bytes\n0,london,new-york,100\n")
     for options in ((), ("--offline", "--packets", table)):
-        refusal = skein("run", skein.write(world()), "--hosts", 2, *options, expect=BAD_INPUT)
-        assert "parks only synthetic packets" in refusal.stderr
+        for command in ("run", "check"):
+            refusal = skein(command, skein.write(world()), "--hosts", 2, *options, expect=BAD_INPUT)
+            assert "parks only synthetic packets" in refusal.stderr
+    skein("check", skein.write(world()), "--hosts", 2, "--offline")

@@ -286,6 +286,55 @@ def test_no_run_starts_on_too_few_hosts(skein, local_cluster):
     assert hosts_of_runs(skein) == [cluster.names] * 2
 
 
+def test_a_run_outlasts_the_loss_of_many_hosts(skein, local_cluster):
+    cluster = local_cluster(1)
+    wait = {"on": "london", "name": "wait", "command": 'until [ -e "$MARKS/go" ]; do sleep 0.1; done'}
+    file = skein.write(scenario(duration="600 s", end_with="wait", apps=[MARK, wait]))
+    running = start_sweep(skein, file, *cluster.options)
+    for loss in range(4):
+        wait_until(lambda: starts(skein) > loss, "another try")
+        os.kill(cluster.pid("h0"), signal.SIGKILL)
+        cluster.up(expect=None)
+    Path(skein.environment["MARKS"], "go").touch()
+    running.wait(FINISHED)
+    assert starts(skein) == 5
+
+
+def test_a_host_that_is_added_takes_the_next_run(skein, local_cluster):
+    cluster = local_cluster(3)
+    cluster.down()
+    whole = cluster.file.read_text()
+    cluster.file.write_text(whole[: whole.rindex("[[hosts]]")])
+    cluster.up()
+    wait = {
+        "on": "london",
+        "name": "wait",
+        "command": 'until [ -e "$MARKS/go$SKEIN_SEED" ]; do sleep 0.1; done',
+    }
+    file = skein.write(scenario(duration="600 s", end_with="wait", apps=[MARK, wait]))
+    running = start_sweep(skein, file, "--seeds", "1-5", "--ignore", "*-cluster", *cluster.options)
+    wait_until(lambda: starts(skein) == 2, "a run on both hosts")
+    cluster.file.write_text(whole)
+    assert "h0 restarts with this cluster file" in skein("cluster", "up", cluster.file).stderr
+    wait_until(lambda: starts(skein) == 3, "a run on the new host")
+
+    # The others take runs again, once they have restarted.
+    for seed in 1, 2:
+        Path(skein.environment["MARKS"], f"go{seed}").touch()
+        wait_until(lambda: starts(skein) == 3 + seed, "the next run")
+    for seed in 3, 4, 5:
+        Path(skein.environment["MARKS"], f"go{seed}").touch()
+    running.wait(FINISHED)
+    assert starts(skein) == 5 and hosts_of_runs(skein)[2] == ["h2"]
+    assert [(cluster.folder / f"{name}.log").read_text().count("ready: ") for name in cluster.names] == [
+        3,
+        3,
+        2,
+    ]
+    cluster.up()
+    assert [run["copies"] for run in skein("runs", "--json", *cluster.options).json()] == [3] * 5
+
+
 def test_a_sweep_of_named_hosts_does_without_another(skein, local_cluster):
     cluster = local_cluster(3)
     os.kill(cluster.pid("h2"), signal.SIGKILL)
@@ -444,12 +493,13 @@ def test_a_results_scenario_finds_its_applications_files_again(skein):
     assert skein.run(second.folder / "scenario.toml").app_output("a") == "moved\n"
 
 
-def test_the_runs_of_another_release_are_done_again(skein):
+@pytest.mark.parametrize("made_by", [{"version": "0.0.9"}, {"part_format": 9}])
+def test_the_runs_of_another_release_are_done_again(skein, made_by):
     file = skein.write(loaded())
     sweep(skein, file, "--offline")
     (first,) = table(skein)
     summary = skein.folder / "study" / first["folder"] / "summary.json"
-    summary.write_text(json.dumps(json.loads(summary.read_text()) | {"version": "0.0.9"}))
+    summary.write_text(json.dumps(json.loads(summary.read_text()) | made_by))
     assert "another release made 1" in sweep(skein, file, "--offline").stderr
     assert column(skein, "run") != [first["run"]] and column(skein, "version") == [first["version"]]
 

@@ -1,1 +1,1 @@
-skein_library(launcher CONTROL skein_placement skein_record skein_sandbox)
+skein_library(launcher CONTROL skein_placement skein_record skein_image skein_sandbox)

@@ -12,6 +12,7 @@
 #include "base/cgroup.hh"
 #include "base/files.hh"
 #include "base/thread_failures.hh"
+#include "model/scenario/app_image.hh"
 #include "model/scenario/devices.hh"
 #include "model/scenario/environment.hh"
 
@@ -134,24 +135,37 @@ void Applications::start() {
   launcher_ = std::thread{[this] { guarded([this] { start_in_turn(); }); }};
 }
 
-void Applications::prepare(Job& job) {
-  const App& app = *job.app;
-  LaunchSpec spec{.command = {"/bin/sh", "-c", std::string{StartGate::kScript}},
-                  .environment = setup_.environment,
-                  .folder = setup_.working_folder,
-                  .logs = true,
-                  .device = app.device};
+LaunchSpec Applications::launch_of(const App& app) const {
+  LaunchSpec spec = app.image ? setup_.images.launch_of(app) : LaunchSpec{.environment = setup_.environment};
+  spec.folder = setup_.working_folder;
+  spec.logs = true;
+  spec.device = app.device;
+  place(spec, EndpointId{app.endpoint}, app.name);
+  if (app.image) set_variable(spec.environment, "SKEIN_OUT", kOutInImage);
+  if (app.image && app.image->uses_entry_point) {
+    spec.is_held = true;
+    for (const std::string_view variable : app.image->environment) {
+      const size_t sign = variable.find('=');
+      set_variable(spec.environment, variable.substr(0, sign), variable.substr(sign + 1));
+    }
+    return spec;
+  }
+  spec.command = {"/bin/sh", "-c", std::string{StartGate::kScript}};
   // A shell with no trap dies of SIGINT, and so hides the status of a program that has caught it.
   set_variable(spec.environment, "SKEIN_ENV", app.exports + (app.status_counts ? "trap : INT" : ""));
   // The longest command would leave a single variable no room for its name.
   const size_t cut = std::min(app.command.size(), kLongestPiece);
   set_variable(spec.environment, "SKEIN_COMMAND", app.command.substr(0, cut));
   set_variable(spec.environment, "SKEIN_REST", app.command.substr(cut));
-  place(spec, EndpointId{app.endpoint}, app.name);
+  return spec;
+}
+
+void Applications::prepare(Job& job) {
+  const App& app = *job.app;
   const FileDescriptor out = create_log(folder_ / log_name(app, STDOUT_FILENO)),
                        err = create_log(folder_ / log_name(app, STDERR_FILENO)),
                        gate = job.gate.emplace().take_shells_end();
-  job.process = sandbox_.launch(spec, no_input_.get(), out.get(), err.get(), gate.get());
+  job.process = sandbox_.launch(launch_of(app), no_input_.get(), out.get(), err.get(), gate.get());
 }
 
 void Applications::start_in_turn() {

@@ -6,6 +6,7 @@
 #include <span>
 #include <thread>
 
+#include "apps/launcher/app_images.hh"
 #include "apps/launcher/start_gate.hh"
 #include "apps/sandbox/sandbox.hh"
 #include "base/run_clock.hh"
@@ -21,6 +22,7 @@ struct AppSetup {
   HostId host{};
   const RunClock& clock;  // Not read before start().
   Recorder& recorder;
+  const AppImages& images;
   std::filesystem::path apps_folder;     // For NAME.out, NAME.err, and NAME/ as SKEIN_OUT.
   std::filesystem::path working_folder;  // Where applications start, if it exists on this host.
   std::vector<std::string> environment;  // KEY=VALUE, besides SKEIN_*.
@@ -84,6 +86,7 @@ class Applications {
 
   void make_alias();
   void make_out_folder(const std::string& name) const;
+  LaunchSpec launch_of(const App& app) const;
   void prepare(Job& job);
   void start_in_turn();
   void look_at(std::span<Job> started);

@@ -10,7 +10,8 @@
 namespace skein {
 
 // The host has an endpoint's four sockets and an application's gate. The output's relay has an application's
-// two pipes and two files. The sandbox's init and its helper have fewer than the host.
+// two pipes and two files. The sandbox's init and its helper have fewer than the host, but for
+// init's two of each image's layer.
 void require_open_files(const Scenario& scenario, const Placement& placement, HostId host) {
   constexpr rlim_t kForTheRest = 128;
   const auto endpoints = static_cast<rlim_t>(std::ranges::count(placement.host_of_endpoint, host));
@@ -21,7 +22,10 @@ void require_open_files(const Scenario& scenario, const Placement& placement, Ho
     const size_t devices = scenario.endpoints[endpoint].devices.size();
     if (placement.host_of_endpoint[endpoint] == host && devices > 0) of_lans += 2 * devices + 3;
   }
-  const rlim_t needed = kForTheRest + std::max(4 * endpoints + of_lans + apps, 4 * apps);
+  const auto in_images = static_cast<rlim_t>(std::ranges::count_if(scenario.apps, [&](const App& app) {
+    return app.image && placement.host_of_endpoint[app.endpoint] == host;
+  }));
+  const rlim_t needed = kForTheRest + std::max(4 * endpoints + of_lans + apps + 2 * in_images, 4 * apps);
   rlimit limit{};
   check_call(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on open files");
   if (needed <= limit.rlim_max) return;

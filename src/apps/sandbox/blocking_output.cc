@@ -15,6 +15,9 @@
 #include <bit>
 #include <fstream>
 #include <optional>
+#include <vector>
+
+#include "apps/sandbox/root_drops.hh"
 
 namespace skein {
 namespace {
@@ -69,9 +72,12 @@ std::array<sock_filter, 26> filter_requests(uint32_t action) {
 
 // Where the kernel refuses a listener, as it does if a container's manager has one, this gives nothing, and
 // the filter itself answers every request with success.
-FileDescriptor intercept_requests() {
+FileDescriptor intercept_requests(bool hears_root_drops) {
   auto steps = filter_requests(SECCOMP_RET_USER_NOTIF);
-  const sock_fprog program{steps.size(), steps.data()};
+  std::vector<sock_filter> heard;
+  if (hears_root_drops) heard = steps_for_root_drops(SECCOMP_RET_USER_NOTIF);
+  heard.insert(heard.end(), steps.begin(), steps.end());
+  sock_fprog program{static_cast<uint16_t>(heard.size()), heard.data()};
   // TSYNC_ESRCH only makes Linux before 5.7 refuse, since not all of those can let a call go on. Linux before
   // 5.19 lacks the flag that keeps signals from a call which has been received.
   constexpr auto kFlags =
@@ -82,6 +88,7 @@ FileDescriptor intercept_requests() {
     if (listener >= 0) return {listener, "listen to system calls"};
   }
   steps = filter_requests(SECCOMP_RET_ERRNO);
+  program = {steps.size(), steps.data()};
   check_call(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program),
              "install the seccomp filter that keeps applications' output whole");
   return {};
@@ -111,7 +118,7 @@ std::optional<ino_t> inode_behind(uint32_t process, int descriptor) {
 
 }  // namespace
 
-BlockingOutput::BlockingOutput() : listener_(intercept_requests()) {}
+BlockingOutput::BlockingOutput(bool hears_root_drops) : listener_(intercept_requests(hears_root_drops)) {}
 
 void BlockingOutput::keep(const FileDescriptor& output) {
   struct stat status {};
@@ -120,11 +127,15 @@ void BlockingOutput::keep(const FileDescriptor& output) {
   fcntl(output.get(), F_SETFL, kOutputMark);
 }
 
-void BlockingOutput::answer() const {
+void BlockingOutput::answer(const std::function<bool(pid_t)>& poses_as_root) const {
   seccomp_notif call{};
   if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) < 0) return;  // A signal took it back.
   seccomp_notif_resp answer{.id = call.id};
-  if (!is_kept(call) || asks_to_block(call)) answer.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  if (is_root_drop(call) && poses_as_root(static_cast<pid_t>(call.pid))) {
+    answer.error = -count_root_drop(call);
+  } else if (is_root_drop(call) || !is_kept(call) || asks_to_block(call)) {
+    answer.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  }
   ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &answer);
 }
 

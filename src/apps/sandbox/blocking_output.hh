@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <set>
 
 #include "base/file_descriptor.hh"
@@ -19,13 +20,15 @@ namespace skein {
 // One by FIONBIO is not: see OutputRelay.
 class BlockingOutput {
  public:
-  BlockingOutput();
+  // A process can have only one listener, so this one also hears of root drops, if asked to.
+  explicit BlockingOutput(bool hears_root_drops);
 
   // Does nothing unless it is a pipe.
   void keep(const FileDescriptor& output);
   // When this is readable, a process waits for answer(). Negative if the kernel has refused.
   int requests() const { return listener_.get(); }
-  void answer() const;
+  // A root drop is counted if its caller poses as root, and otherwise left to the kernel.
+  void answer(const std::function<bool(pid_t)>& poses_as_root) const;
 
  private:
   bool is_kept(const seccomp_notif& call) const;

@@ -26,6 +26,16 @@ struct Capabilities {
   void apply() { check_call(syscall(SYS_capset, &header, words.data()), "set capabilities"); }
 };
 
+void pass_on(uint32_t capabilities) {
+  Capabilities own;
+  own.words[0].inheritable |= capabilities;
+  own.apply();
+  for (unsigned capability = 0; capability < 32; ++capability) {
+    if ((capabilities >> capability & 1) != 0)
+      check_call(prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, capability, 0, 0), "pass on a capability");
+  }
+}
+
 }  // namespace
 
 bool can_administer_namespaces() {
@@ -33,19 +43,16 @@ bool can_administer_namespaces() {
   return (Capabilities{}.words[0].effective & kNeeded) == kNeeded;
 }
 
-void map_own_identity(uid_t user, gid_t group) {
+void map_own_identity(uid_t user, gid_t group) { map_identity(user, group, user, group); }
+
+void map_identity(uid_t user, gid_t group, uid_t shown_user, gid_t shown_group) {
   write_file("/proc/self/setgroups", "deny");
-  write_file("/proc/self/uid_map", fmt::format("{0} {0} 1", user));
-  write_file("/proc/self/gid_map", fmt::format("{0} {0} 1", group));
+  write_file("/proc/self/uid_map", fmt::format("{} {} 1", shown_user, user));
+  write_file("/proc/self/gid_map", fmt::format("{} {} 1", shown_group, group));
 }
 
-void pass_on_network_capabilities() {
-  Capabilities own;
-  own.words[0].inheritable |= kNetwork;
-  own.apply();
-  for (const int capability : {CAP_NET_RAW, CAP_NET_ADMIN}) {
-    check_call(prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, capability, 0, 0), "pass on a capability");
-  }
-}
+void pass_on_network_capabilities() { pass_on(kNetwork); }
+
+void pass_on_all_capabilities() { pass_on(Capabilities{}.words[0].permitted); }
 
 }  // namespace skein

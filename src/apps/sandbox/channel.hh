@@ -19,10 +19,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
                                    has_siblings, expects_multipath, endpoint, devices, has_nat)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchMount, from, at, is_read_only)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LayersSpec, images, image_of_layer, room)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ImageLaunch, layer, user, group, other_groups, folder, out_folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
-                                   cores, needed_folders, scratch)
+                                   cores, needed_folders, scratch, layers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,
-                                   bind_at, logs, device)
+                                   bind_at, logs, device, is_held, image)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnwrittenLog, stream, offset, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output, may_be_cut)
 

@@ -12,6 +12,7 @@
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/interface_news.hh"
+#include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/outsider.hh"
 #include "apps/sandbox/process_limit.hh"
@@ -54,12 +55,16 @@ void take_scratch(const ScratchSpec& spec) {
   if (std::ranges::count(spec, memory, &ScratchMount::at) > 0) put_own_memory_in(memory);
 }
 
-std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
-  const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
-  name_and_pin_thread("skein-sandbox", spec.cores);
-  hand_over(mount_common_files(spec.hosts_file));
+std::vector<StationLayer> set_up_files(const SandboxSpec& spec, Channel& channel) {
+  channel.send({}, {mount_common_files(spec.hosts_file).get()});
+  keep_sources_of_layers(spec.layers);
   take_scratch(spec.scratch);
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
+  return mount_layers(spec.layers);
+}
+
+std::vector<Station> set_up_network(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
+  const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
   to_helper.send({}, {make_socket_pair().kept.get()});
   std::vector<Station> stations = make_stations(spec.stations, [&](const Station& made,
                                                                    const StationSockets& sockets) {
@@ -98,10 +103,12 @@ int run_init(void* argument) {
       const auto spec = request->body.get<SandboxSpec>();
       OutputRelay relay{start.to_relay};
       relay.keep_to(spec.cores);
-      stations = set_up(spec, start.channel, start.to_helper);
+      name_and_pin_thread("skein-sandbox", spec.cores);
+      const std::vector<StationLayer> layers = set_up_files(spec, start.channel);
+      stations = set_up_network(spec, start.channel, start.to_helper);
       keep_interfaces(stations);
       start.channel.send({}, {keep_copies_of_routes(stations).get()});
-      supervise(start.channel, stations, lean_fork, relay);
+      supervise(start.channel, stations, layers, lean_fork, relay);
     }
   } catch (const std::exception& error) {
     report(start.channel, error);

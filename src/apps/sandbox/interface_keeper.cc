@@ -168,8 +168,10 @@ class RouteKeeper {
 
   void copy_routes_of(const Station& link) {
     if (!copy_routes_to_link(link.interface, table_of_link(link.rank))) return;
+    // In this order, a SYN that leaves its queue meanwhile is found by one or the other.
+    const bool may_be_unseen = may_hold_back_an_opening();
     openings_.gather();
-    if (openings_.has_any_of(link.number) && told_.insert(link.number).second)
+    if ((may_be_unseen || openings_.has_any_of(link.number)) && told_.insert(link.number).second)
       send(stale_routes_.get(), &link.number, sizeof link.number, MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 
 #include <climits>
 #include <csignal>
@@ -10,6 +11,8 @@
 
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
+#include "apps/sandbox/image_user.hh"
+#include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 
 namespace skein {
@@ -21,6 +24,14 @@ constexpr int kGate = 3;
 void pass_on_gate(int gate) {
   check_call(dup2(gate, kGate), "pass on the gate");
   check_call(fcntl(kGate, F_SETFD, 0), "pass on the gate");
+}
+
+// Init's descriptors are closed first, since others wait for the end of some.
+void wait_at_gate() {
+  syscall(SYS_close_range, kGate + 1, ~0U, 0);
+  char line = '\n';
+  if (write(kGate, &line, 1) != 1 || read(kGate, &line, 1) != 1 || write(kGate, &line, 1) != 1) _exit(1);
+  close(kGate);
 }
 
 // A host started in a shell's background ignores SIGINT, and its applications would inherit that.
@@ -37,6 +48,19 @@ void enter_station(const Station& station, int network, int ipc, const std::stri
   const std::string name = station.host_name.substr(0, HOST_NAME_MAX);
   check_call(sethostname(name.data(), name.size()), "set the host name");
   mount_station_files(station, folder);
+}
+
+void enter_machine(const LaunchSpec& spec, const Station& station, std::span<const int> spaces) {
+  take_own_mounts();
+  enter_station(station, spaces[0], spaces[1], spec.folder);
+  if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
+  pass_on_network_capabilities();
+}
+
+void enter_image(const LaunchSpec& spec, const Station& station, std::span<const int> spaces) {
+  const FileDescriptor layer = enter_space_of_layer(spaces[2], spaces[3]);
+  enter_station(station, spaces[0], spaces[1], spec.folder);
+  make_layer_the_root(layer, spec);
 }
 
 // Shells and containers export it, and programs take it for the machine's name.
@@ -64,9 +88,10 @@ std::vector<char*> null_terminated(std::vector<std::string>& words) {
 
 }  // namespace
 
-void become_command(LaunchSpec spec, uint64_t open_files, const Station& station,
-                    std::span<const int> files) {
-  const std::span<const int> own = files.subspan(2);
+void become_command(LaunchSpec spec, uint64_t open_files, const Station& station, std::span<const int> files,
+                    bool init_listens) {
+  const bool has_image = spec.image.layer != 0;
+  const std::span<const int> own = files.subspan(has_image ? 4 : 2);
   int status = 126;
   try {
     for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -74,13 +99,13 @@ void become_command(LaunchSpec spec, uint64_t open_files, const Station& station
     }
     check_call(setsid(), "start a session");
     if (spec.terminal) check_call(ioctl(STDIN_FILENO, TIOCSCTTY, 0), "control the terminal");
-    enter_station(station, files[0], files[1], spec.folder);
+    (has_image ? enter_image : enter_machine)(spec, station, files);
+    if (has_image) become_user_of_image(spec.image, init_listens);
     correct_host_name(spec.environment, station.host_name);
-    if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
-    pass_on_network_capabilities();
     if (own.size() > kGate) pass_on_gate(own[kGate]);
     set_open_file_limit(open_files);
     restore_signals();
+    if (spec.is_held) wait_at_gate();
     run(spec);
   } catch (const std::exception& error) {
     const auto* const refusal = dynamic_cast<const std::system_error*>(&error);

@@ -16,7 +16,7 @@ namespace skein {
 // plain fork. For one thread.
 class LeanFork {
  public:
-  static constexpr size_t kMostFiles = 6;
+  static constexpr size_t kMostFiles = 8;
   using Child = std::function<void(std::span<const int> files)>;
 
   // Make it while few files are open, since children get every descriptor up to those that it reserves.

@@ -19,8 +19,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Init has no use for /sys, and each application covers it again with its own.
-constexpr const char* kStationsFolder = "/sys";
 constexpr const char* kKeptMounts = "/sys/below";
 constexpr const char* kOwnMemory = "/sys/shm";  // Has each station's /dev/shm.
 constexpr const char* kNeededMemory = "/sys/needed";
@@ -206,9 +204,10 @@ void keep_in_sight(const fs::path& folder) {
 
 void put_own_memory_in(const fs::path& folder) { bind_tree(folder, kOwnMemory); }
 
+void take_own_mounts() { check_call(unshare(CLONE_NEWNS), "make a mount namespace"); }
+
 void mount_station_files(const Station& station, const fs::path& start) {
   const uint32_t number = station.number;
-  check_call(unshare(CLONE_NEWNS), "make a mount namespace");
   cover_with_own("/etc/hosts", hosts_file_name(station.is_device ? station.owner : number),
                  [] { return read_file(fs::path{kStationsFolder} / "hosts"); });
   cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", number),

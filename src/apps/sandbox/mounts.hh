@@ -11,6 +11,8 @@
 namespace skein {
 
 inline constexpr const char* kSharedMemory = "/dev/shm";
+// Init has no use for /sys, and each application covers it again with its own.
+inline constexpr const char* kStationsFolder = "/sys";
 
 // In a new mount and PID namespace: mounts its own /proc, and an /etc in which the files that say how names
 // are looked up are its own. Returns the folder where stations keep theirs, which start from `hosts_file`.
@@ -22,7 +24,10 @@ void keep_in_sight(const std::filesystem::path& folder);
 // Puts each station's /dev/shm in this folder, under its host name.
 void put_own_memory_in(const std::filesystem::path& folder);
 
-// Gives the calling process a mount namespace with its station's own /etc/hosts, /etc/resolv.conf, identity
+// Gives the calling thread a mount namespace of its own.
+void take_own_mounts();
+
+// In such a namespace, mounts the station's own /etc/hosts, /etc/resolv.conf, identity
 // and /dev/shm, which the station's first process makes. /sys and /dev/mqueue show the network and IPC
 // namespaces that it is in, and the machine's mounts below /sys stay. It moves to `start`, if that exists.
 // A device shares its endpoint's /etc/hosts.

@@ -47,6 +47,13 @@ struct ScratchMount {
 };
 using ScratchSpec = std::vector<ScratchMount>;
 
+// The folders that stations' layers are made of.
+struct LayersSpec {
+  std::vector<std::string> images;       // Their roots, which nothing writes to.
+  std::vector<uint32_t> image_of_layer;  // A position in those.
+  std::string room;                      // An empty folder, for what programs write.
+};
+
 struct SandboxSpec {
   std::vector<StationSpec> stations;
   std::string hosts_file;  // What each station's /etc/hosts starts as.
@@ -54,7 +61,19 @@ struct SandboxSpec {
   Cores cores;                              // For every process inside. Empty leaves them unpinned.
   std::vector<std::string> needed_folders;  // Stations see these even if they are in the machine's /dev/shm.
   ScratchSpec scratch;
+  LayersSpec layers;
 };
+
+// How a command runs in an image.
+struct ImageLaunch {
+  uint32_t layer = 0;  // Unless 0, the one that is its root, counted from 1.
+  uint32_t user = 0, group = 0;
+  std::vector<uint32_t> other_groups;
+  std::string folder;      // Where it starts. It is made if need be.
+  std::string out_folder;  // The machine's, which it sees as kOutInImage.
+};
+inline constexpr const char* kOutInImage = "/skein/out";
+inline constexpr const char* kScenarioInImage = "/skein/scenario";  // LaunchSpec::folder.
 
 struct LaunchSpec {
   uint32_t station = 0;
@@ -65,6 +84,9 @@ struct LaunchSpec {
   std::string bind_from, bind_at;        // A folder that it also sees in another, as its only entry.
   bool logs = false;    // Its standard output and error are files, which it is to reach through pipes.
   uint32_t device = 0;  // Unless 0, it runs on that one of the station's, counted from 1.
+  // It is no shell, so it is held at its gate before it is loaded, by the same lines as StartGate's.
+  bool is_held = false;
+  ImageLaunch image;
 };
 
 // The end of a log, which its disk has refused.

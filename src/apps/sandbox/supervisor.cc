@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "apps/sandbox/blocking_output.hh"
+#include "apps/sandbox/image_user.hh"
 #include "apps/sandbox/launch.hh"
 #include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/processes.hh"
@@ -36,13 +37,15 @@ FileDescriptor block_signals_and_watch_children() {
 
 class Supervisor {
  public:
-  Supervisor(Channel& channel, const std::vector<Station>& stations, const LeanFork& lean_fork,
-             OutputRelay& relay)
+  Supervisor(Channel& channel, const std::vector<Station>& stations, const std::vector<StationLayer>& layers,
+             const LeanFork& lean_fork, OutputRelay& relay)
       : channel_(channel),
         stations_(stations),
+        layers_(layers),
         fork_(lean_fork),
         relay_(relay),
-        child_signals_(block_signals_and_watch_children()) {}
+        child_signals_(block_signals_and_watch_children()),
+        blocking_output_(may_pose_) {}
   // The host has gone. The kernel would end them too, but only after the relay's last look at their pipes.
   ~Supervisor() {
     ensure(getpid() == 1, "the sandbox has its own PID namespace");
@@ -58,7 +61,8 @@ class Supervisor {
                                    {blocking_output_.requests(), POLLIN, 0},
                                    {ends_.backlog(), POLLOUT, 0}}};
       poll(ready.data(), ready.size(), stop_waiters_.empty() ? -1 : kStoppingPollMs);
-      if ((ready[2].revents & POLLIN) != 0) blocking_output_.answer();
+      if ((ready[2].revents & POLLIN) != 0)
+        blocking_output_.answer([this](pid_t process) { return poses_as_root(process); });
       if (ready[3].revents != 0) ends_.go_on();
       signalfd_siginfo seen{};
       if (ready[1].revents != 0) check_call(read(child_signals_.get(), &seen, sizeof seen), "read a signal");
@@ -81,6 +85,11 @@ class Supervisor {
   };
 
   bool is_stopping() const { return wind_down_.has_value(); }
+
+  bool poses_as_root(pid_t process) const {
+    const std::optional<uint64_t> launch = lineages_.launch_of(process);
+    return launch && posing_launches_.contains(*launch);
+  }
 
   void follow_children() {
     if (!reap()) {
@@ -119,6 +128,7 @@ class Supervisor {
       blocking_output_.keep(files[STDOUT_FILENO]);
       blocking_output_.keep(files[STDERR_FILENO]);
       lineages_.begin(child.number);
+      if (may_pose_ && spec.image.layer != 0 && spec.image.user == 0) posing_launches_.insert(child.number);
       process = fork_command(spec, open_files, files);
     } catch (const std::system_error& error) {
       dprintf(files[STDERR_FILENO].get(), "skein: %s\n", error.what());
@@ -133,8 +143,14 @@ class Supervisor {
     const Station& router = stations_.at(spec.station);
     const Station& station = spec.device == 0 ? router : router.on_lan.at(spec.device - 1);
     std::vector<int> needed{station.network.get(), station.ipc.get()};
+    if (spec.image.layer != 0) {
+      const StationLayer& layer = layers_.at(spec.image.layer - 1);
+      needed.insert(needed.end(), {layer.space.get(), layer.machines_root.get()});
+    }
     for (const FileDescriptor& file : files) needed.push_back(file.get());
-    return fork_(needed, [&](std::span<const int> own) { become_command(spec, open_files, station, own); });
+    return fork_(needed, [&](std::span<const int> own) {
+      become_command(spec, open_files, station, own, blocking_output_.requests() >= 0);
+    });
   }
 
   void keep_mounts() {
@@ -194,6 +210,9 @@ class Supervisor {
 
   Channel& channel_;
   const std::vector<Station>& stations_;
+  const std::vector<StationLayer>& layers_;
+  const bool may_pose_ = !layers_.empty() && !has_every_id();
+  std::set<uint64_t> posing_launches_;
   const LeanFork& fork_;
   OutputRelay& relay_;
   FileDescriptor child_signals_;
@@ -209,9 +228,9 @@ class Supervisor {
 
 }  // namespace
 
-void supervise(Channel& channel, const std::vector<Station>& stations, const LeanFork& lean_fork,
-               OutputRelay& relay) {
-  Supervisor{channel, stations, lean_fork, relay}.run();
+void supervise(Channel& channel, const std::vector<Station>& stations,
+               const std::vector<StationLayer>& layers, const LeanFork& lean_fork, OutputRelay& relay) {
+  Supervisor{channel, stations, layers, lean_fork, relay}.run();
 }
 
 }  // namespace skein

@@ -3,17 +3,54 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/inet_diag.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
+#include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/spec.hh"
 #include "base/errors.hh"
 
 namespace skein {
+namespace {
+
+std::optional<std::vector<std::string>> list(int protocol, uint16_t type, std::string_view question) {
+  const FileDescriptor kernel{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol), "ask about an endpoint"};
+  return raw_netlink::list_through(kernel.get(), type, question);
+}
+
+bool has_held_back_packets() {
+  const auto queues = list(NETLINK_ROUTE, RTM_GETQDISC, bytes_of(tcmsg{}));
+  return !queues || std::ranges::any_of(*queues, [](std::string_view queue) {
+    tc_stats counts{};
+    raw_netlink::find(queue.substr(sizeof(tcmsg)), TCA_STATS)
+        .copy(reinterpret_cast<char*>(&counts), sizeof counts);
+    return counts.qlen > 0 || counts.drops > 0;
+  });
+}
+
+// A kernel that cannot list them may have some.
+bool has_handshakes(uint8_t family) {
+  const inet_diag_req_v2 question{.sdiag_family = family,
+                                  .sdiag_protocol = IPPROTO_TCP,
+                                  .idiag_states = 1 << TCP_SYN_SENT | 1 << TCP_SYN_RECV};
+  const auto sockets = list(NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, bytes_of(question));
+  return !sockets || !sockets->empty();
+}
+
+}  // namespace
+
+bool may_hold_back_an_opening() {
+  return has_held_back_packets() && (has_handshakes(AF_INET) || has_handshakes(AF_INET6));
+}
 
 TcpOpenings::TcpOpenings() {
   constexpr std::string_view kAttempt = "watch for new connections";

@@ -28,4 +28,8 @@ class TcpOpenings {
   bool has_missed_some_ = false;
 };
 
+// Whether a connection of the calling thread's namespace is in its handshake, while a `tc` queue there holds
+// packets or has dropped some. TcpOpenings may then not have seen it.
+bool may_hold_back_an_opening();
+
 }  // namespace skein

@@ -245,10 +245,10 @@ Listing Archive::settle(RunView view, bool or_draft) {
   if (or_draft || sees_every_author(view)) add_open_mirrors(view);
   std::vector<Revision> revisions = read_revisions(view);
   if (revisions.empty() && sees_every_author(view) && !view.running) {
-    if (is_heir()) {
+    if (may_lack_hosts()) {
       const std::string why = fmt::format(
-          "the result of run {} may be on a host that has left the cluster file: `skein cluster up` has yet "
-          "to see its hand-over through",
+          "the result of run {} may be on a host that has left the cluster file or joined it: `skein cluster "
+          "up` has yet to see its hand-over through, or the hosts to restart",
           view.run);
       if (or_draft) return draft(why);
       throw NotSaved(why + kReadAnyway);

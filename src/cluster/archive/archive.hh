@@ -73,7 +73,7 @@ class Archive final : public Results {
   // Repairs the store. If enough hosts answer, it also concludes runs whose clients have not, and adds
   // revisions for late parts. Unless `at_once`, it leaves a client, and the hosts before this one, time to do
   // so first.
-  RepairReport maintain(bool scrub, bool at_once);
+  RepairReport maintain(bool is_asked, bool at_once);
 
   // A host's presence in a run, from before it stores anything until it has stored all that it will.
   class Presence {
@@ -115,7 +115,7 @@ class Archive final : public Results {
   void put_in_order(std::vector<RunView>& views);
   bool has_begun(RunView view);
   bool is_replay(RunView view);
-  bool may_have_followed(RunView view, const RunStart& last);
+  bool may_have_followed(RunView view, const RunView& last_run);
 
   // archive_writing.cc
   std::string summarize(const std::string& run, const Revision& revision);
@@ -127,7 +127,7 @@ class Archive final : public Results {
   // Throws RecordsMissing unless `first` accounts for every host of the run and for its files, and `view`
   // shows that the run cannot have been saved before.
   void require_records(const RunView& view, const Revision& first) const;
-  bool is_heir() const { return is_replicated() && replicator_->attendance().arrival().is_heir; }
+  bool may_lack_hosts() const { return is_replicated() && replicator_->attendance().may_lack_hosts(); }
   bool sees_every_author(const RunView& view) const;
   void conclude_with_every_author(RunView& view, Author author);
   void add_late_revision(const RunView& view, std::vector<Revision>& revisions);

@@ -89,7 +89,8 @@ bool Archive::is_replay(RunView view) {
 
 // For a run that is not `last`. One with no records was refused, unless its hosts have lost their disks. One
 // of an earlier release has no order, but if it started in the future, its hosts' clock was wrong.
-bool Archive::may_have_followed(RunView view, const RunStart& last) {
+bool Archive::may_have_followed(RunView view, const RunView& last_run) {
+  const RunStart last = last_run.start().value_or(RunStart{.order = UINT64_MAX});
   if (view.is_under_way()) return false;
   if (const std::optional<RunStart> start = view.start()) {
     if (start->order <= last.order || has_begun(view)) return false;
@@ -98,7 +99,11 @@ bool Archive::may_have_followed(RunView view, const RunStart& last) {
     return seen.has_unsealed || (is_replicated() && view.cut_hosts() == 0 && seen.witnesses == 0);
   }
   try {
-    const Nanos start = start_by_hosts(read_revisions(view));
+    const std::vector<Revision> revisions = read_revisions(view);
+    const Nanos start = start_by_hosts(revisions);
+    // Its hosts died before they had stored its order, and `skein save` has given it a result all the same.
+    if (std::ranges::count(revisions, Author::kOperator, &Revision::author) > 0 && view.run > last_run.run)
+      return true;
     return std::cmp_greater(start.count(), last.order) &&
            start < std::chrono::system_clock::now().time_since_epoch() && !is_replay(view);
   } catch (const std::exception&) {
@@ -138,8 +143,7 @@ std::string Archive::last(const std::vector<std::string>& running, bool to_remov
   }
   if (!to_remove) {
     for (const RunView& other : views) {
-      if (may_have_followed(other, last->start().value_or(RunStart{.order = UINT64_MAX})))
-        refuse_to_choose(last->run, other.run, false);
+      if (may_have_followed(other, *last)) refuse_to_choose(last->run, other.run, false);
     }
     return last->run;
   }

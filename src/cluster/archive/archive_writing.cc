@@ -155,8 +155,12 @@ Listing Archive::draft(const std::string& run, size_t least_hosts) {
   if (view.running) return {};
   const Revision revision = compose_first(view, Author::kClient);
   // Hosts out of reach may have a better account.
-  if (!view.has_every_host() && (is_incomplete(revision) || !has_every_host(revision)))
-    throw NotSaved(fmt::format("cannot tell how run {} ended: {}", run, silence_of(view.unreachable)));
+  if (is_incomplete(revision) || !has_every_host(revision)) {
+    if (!view.has_every_host())
+      throw NotSaved(fmt::format("cannot tell how run {} ended: {}", run, silence_of(view.unreachable)));
+    if (may_lack_hosts() && !replicator_->attendance().has_attended(run))
+      throw NotSaved(fmt::format("cannot tell how run {} ended: the cluster file is being changed", run));
+  }
   return {.runs = {{run, {revision}, false, revision.copies, Standing::kDraft}},
           .sight = {.unreachable = view.unreachable}};
 }
@@ -243,8 +247,8 @@ bool Archive::needs_revision(RunView view) {
   return parts_for_new_revision(view.objects(), saved_line(revisions)).has_value();
 }
 
-RepairReport Archive::maintain(bool scrub, bool at_once) {
-  RepairReport report = replicator_->repair(scrub);
+RepairReport Archive::maintain(bool is_asked, bool at_once) {
+  RepairReport report = replicator_->repair(is_asked);
   if (!report.catalog) return report;
   const std::lock_guard lock(*sweeping_);
   for (const auto& [run, view] : views_of(*report.catalog)) {
@@ -263,7 +267,7 @@ RepairReport Archive::maintain(bool scrub, bool at_once) {
         const auto has_own_hosts = [&, id = run] {
           return replicator_->attendance().knows_every_author(id) && sees_every_author(look_up(id, 0));
         };
-        const bool can_write = !view.running && !is_heir() &&
+        const bool can_write = !view.running && !may_lack_hosts() &&
                                (view.has_every_host() || (!view.has_revision() && has_own_hosts()));
         if (!can_write || (!at_once && watched.rounds_waited++ <= index_of(replicator_->self()))) {
           replicator_->survey_soon();

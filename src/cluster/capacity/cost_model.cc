@@ -97,6 +97,16 @@ double cell_bytes(const FlowTotals& flows, const Scenario& scenario, size_t host
          static_cast<double>(std::clamp<size_t>(scenario.cells.size(), 1, hosts));
 }
 
+// A matrix's rows as they are read, and the tallies for demands.csv. Few fill more than an octave of delays.
+double demand_bytes(const Scenario& scenario, const Demand& demand, Nanos duration) {
+  constexpr double kRowBytes = 100, kTallyBytes = 150, kUsualBins = 128, kBinBytes = 12, kRowOfFlowBytes = 16;
+  const double rows = scenario.demands,
+               bins = std::min(kUsualBins * rows, demand.packets_per_s() * to_seconds(duration));
+  if (!scenario.record_demands) return kRowBytes * rows;
+  return (kRowBytes + kTallyBytes) * rows + kBinBytes * bins +
+         kRowOfFlowBytes * static_cast<double>(demand.flows().size());
+}
+
 // Births have room for the fastest flows' bursts, however rare those are. The fitted sizes cover what is
 // usual.
 struct BurstBytes {
@@ -105,7 +115,7 @@ struct BurstBytes {
 
 BurstBytes burst_bytes(const Network& network, const Demand& demand, unsigned hosts) {
   constexpr double kUsualRoom = 32'000, kScratchBytes = 4 * sizeof(uint64_t);
-  const Sources sources{network.scenario(), demand};
+  const Sources sources = Sources::whole(network.scenario(), demand);
   const Blocks blocks{network.scenario(), demand, sources};
   double all = 0, most = 0;
   for (const BirthChunk& chunk : cut_chunks(network, demand, sources, blocks, hosts)) {
@@ -169,7 +179,8 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
-         kFlowBytes * static_cast<double>(demand.flows().size()) + user_bytes(network, demand) +
+         kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) +
+         user_bytes(network, demand) + demand_bytes(network.scenario(), demand, duration) +
          static_cast<double>(timeline_bytes(network, epochs, slot, RunTime{duration}));
 }
 
@@ -207,9 +218,10 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     HostNeeds& needs = all.emplace_back();
     ThreadRequest request = room.thread_request(placement.shares[index_of(host)]);
     request.follows_front = placement.front.value_or(host) != host;
+    request.has_only_front = placement.front == host && room.rests;
     needs.plan = plan_threads(network, demand, placement, request);
     const Workload load{found, placement, host, room.hop_ns / 1e9};
-    const double most = most_busy(placement.hosts);
+    const double most = needs.most_busy = most_busy(placement.hosts, scenario.background);
     needs.workers =
         load.busy(kMaxWorkers) > most ? 0 : std::max(static_cast<unsigned>(std::ceil(load.cores / most)), 1U);
     const bool is_light = load.cores + found.link_state_cores < kLightCores;

@@ -15,6 +15,12 @@ inline constexpr double kUsualHopNs = 17;
 // A busier worker is too slow to catch up after a burst or a stall. Workers cannot help those of another
 // host, but must wait for them, so several hosts need more slack.
 constexpr double most_busy(size_t hosts) { return hosts == 1 ? 0.7 : 0.6; }
+// With a lead only the mean pace counts, and the rest goes to the feed and to waits. Without slack, hosts
+// still wait for each other at every step. See journal/a-slots-start-in-the-front.md.
+inline double most_busy(size_t hosts, const Background& background) {
+  if (!background.has_lead() || (hosts > 1 && !background.has_slack())) return most_busy(hosts);
+  return hosts == 1 ? 0.8 : 0.7;
+}
 
 // The resources that one host may use.
 struct HostRoom {
@@ -43,7 +49,7 @@ struct HostRoom {
 
   // From the rehearsal before a run, as in ThreadRequest and HostPower.
   std::optional<double> network_cores{};
-  bool is_slow = false, rests = false;
+  bool is_slow = false, rests = false, has_front = false;
 };
 
 // To one that was measured.
@@ -67,6 +73,7 @@ struct HostNeeds {
   double work_cores = 0;     // Forwarding, if it were spread evenly.
   double frame_cores = 0;    // The part of that for packets that cross between hosts.
   double busy = 0;           // The busiest worker's share of its time, with the plan's workers.
+  double most_busy = 0;      // Up to which it keeps time.
   double work_headroom = 0;  // With `plan.most_workers`.
   Need memory_bytes;
   double crossings_per_s = 0;  // Sent or received, whichever is more.

@@ -64,10 +64,9 @@ class Judge {
 
     const size_t host = tightest([&](size_t at) { return -needs_[at].busy; });
     const HostNeeds& needs = needs_[host];
-    const double most = most_busy(rooms_.size());
-    if (needs.busy <= most) return;
+    if (needs.busy <= needs.most_busy) return;
     const std::string busy =
-        fmt::format("{:.0f}% busy, and keeps time up to {:.0f}%", 100 * needs.busy, 100 * most);
+        fmt::format("{:.0f}% busy, and keeps time up to {:.0f}%", 100 * needs.busy, 100 * needs.most_busy);
     complain(host, needs.workers == 0
                        ? fmt::format("the busiest worker would be {}; no number of workers is enough", busy)
                        : fmt::format("forwarding needs {} and would have {}: the busiest would be {}",

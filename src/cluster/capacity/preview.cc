@@ -4,10 +4,12 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "cluster/capacity/phases.hh"
 #include "cluster/capacity/real_load.hh"
-#include "cluster/capacity/sample_advice.hh"
+#include "model/placement/front_placement.hh"
+#include "model/placement/whole_chooser.hh"
 #include "model/routing/load_balancer.hh"
 #include "model/scenario/read_lead.hh"
 #include "model/topology/cells.hh"
@@ -154,10 +156,10 @@ double sample_in_view(const Preview& preview) {
 
 Json sample_json(const Preview& preview) {
   const Scenario& scenario = preview.network.scenario();
-  Json whole = Json::array();
-  for (size_t entry = 0; entry < scenario.traffic.size(); ++entry)
-    if (!scenario.traffic[entry].can_be_sampled) whole.push_back(entry);
-  const bool has_any = whole.size() < scenario.traffic.size();
+  std::set<uint32_t> whole;
+  for (const Traffic& traffic : scenario.traffic)
+    if (!traffic.can_be_sampled) whole.insert(traffic.listed_as);
+  const bool has_any = std::ranges::any_of(scenario.traffic, &Traffic::can_be_sampled);
   return {{"given", scenario.background.sample},
           {"least", has_any ? least_sample(preview.network, preview.demand).rounded() : 1},
           {"of_waits", sample_in_view(preview)},
@@ -166,22 +168,28 @@ Json sample_json(const Preview& preview) {
 
 Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double sample) {
   const double packet_bytes = usual_sampled_bytes(network.scenario());
+  std::set<std::pair<NodeId, NodeId>> talking;
+  for (const auto& [one, other] : sample < 1 ? pairs_under_sample(network.scenario()) : TalkingPairs{})
+    talking.insert(std::minmax(network.terminal_node(one), network.terminal_node(other)));
   Json list = Json::array();
   for (const PairLoad& pair : pairs) {
     if (pair.fullest.empty()) continue;
+    const double most_s = talking.contains(std::minmax(pair.from, pair.to)) ? kMostLumpWaitS : INFINITY;
     const auto [least, most] = std::ranges::minmax(pair.fullest, {}, &HotSpot::load);
     const auto loaded =
         std::ranges::count_if(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; });
-    list.push_back({{"from", network.name(pair.from)},
-                    {"to", network.name(pair.to)},
-                    {"slots", pair.fullest.size()},
-                    {"slots_loaded", loaded},
-                    {"least_load", least.load()},
-                    {"most_load", most.load()},
-                    {"lump_wait_ns", sample == 1 || packet_bytes == 0
-                                         ? Json{}
-                                         : Json(std::llround(1e9 * lump_wait_s(pair, packet_bytes, sample)))},
-                    {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
+    list.push_back(
+        {{"from", network.name(pair.from)},
+         {"to", network.name(pair.to)},
+         {"slots", pair.fullest.size()},
+         {"slots_loaded", loaded},
+         {"least_load", least.load()},
+         {"most_load", most.load()},
+         {"lump_wait_ns",
+          sample == 1 || packet_bytes == 0
+              ? Json{}
+              : Json(std::llround(1e9 * std::min(lump_wait_s(pair, packet_bytes, sample), most_s)))},
+         {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
   }
   return list;
 }
@@ -289,13 +297,26 @@ std::vector<HostPower> powers_of(const Network& network, const Demand& demand,
   std::vector<HostPower> powers;
   powers.reserve(rooms.size());
   for (const HostRoom& room : rooms) {
+    ThreadRequest request = room.thread_request();
+    request.follows_front = network.scenario().background.has_lead() && !room.has_front;
     const unsigned workers =
-        workers_with_a_core(network, demand, static_cast<unsigned>(rooms.size()), room.thread_request());
+        workers_with_a_core(network, demand, static_cast<unsigned>(rooms.size()), request);
     powers.push_back({workers, room.is_measured ? 1 / room.hop_ns : 0, room.has_network});
     powers.back().is_slow = room.is_slow;
     powers.back().rests = room.rests;
+    powers.back().has_front = room.has_front;
   }
   return powers;
+}
+
+// Unless a rehearsal has, it gives the front to a host, as one would.
+std::span<const HostRoom> place_front_in(std::span<HostRoom> rooms, const Scenario& scenario,
+                                         const Demand& demand) {
+  if (!scenario.background.has_lead() || std::ranges::any_of(rooms, &HostRoom::has_front)) return rooms;
+  HostRoom& front = rooms[index_of(place_front(scenario, names_of(rooms), {}).value())];
+  front.has_front = true;
+  front.rests = front.has_network && !front.offline && front_rests(scenario, rooms.size(), is_light(demand));
+  return rooms;
 }
 
 }  // namespace
@@ -304,23 +325,36 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
     : rooms(std::move(host_rooms)),
       network(std::move(scenario)),
       demand(network),
-      placement(place(network, demand, names_of(rooms), powers_of(network, demand, rooms))),
+      placement(place(network, demand, names_of(rooms),
+                      powers_of(network, demand, place_front_in(rooms, network.scenario(), demand)))),
       found(survey(network, demand, placement, effort)) {
   require_sound_sample(network, demand);
+  if (!demand.whole_flows().empty()) found.link_state_cores += sample_work().choosing_cores();
   judge_again();
 }
 
+const SampleWork& Preview::sample_work() {
+  if (!sample_work_) sample_work_.emplace(network, demand, found.slots);
+  return *sample_work_;
+}
+
 void Preview::judge_again() {
-  needs = estimate_needs(network, demand, placement, found, rooms);
+  // The survey knows only of lumps.
+  std::vector<HostRoom> slowed = rooms;
+  for (HostRoom& room : slowed) {
+    if (!demand.whole_flows().empty())
+      room.hop_ns *= sample_work().over_lumps_alone(network.scenario().background.sample);
+  }
+  needs = estimate_needs(network, demand, placement, found, slowed);
   fit = judge_fit(found, rooms, needs);
-  // With more headroom, the benchmarks did better without one: journal/a-light-front.md.
+  // With more headroom, the benchmarks kept time without one: journal/a-front-with-room.md.
   constexpr double kEasyHeadroom = 1.3;
   const Scenario& scenario = network.scenario();
   fit.advises_lead = fit.headroom >= 1 && !rooms.front().offline && !scenario.apps.empty() &&
                      !scenario.background.has_lead() && !why_no_lead(scenario) &&
                      std::ranges::min(needs, {}, &HostNeeds::work_headroom).work_headroom < kEasyHeadroom;
   if (fit.headroom == 0 || fit.headroom >= 1) return;
-  SampleAdvice advice{network, demand, fit.headroom};
+  SampleAdvice advice{network, demand, sample_work(), fit.headroom};
   fit.sample = advice.sample;
   fit.obstacle = std::move(advice.obstacle);
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/capacity/fit.hh"
+#include "cluster/capacity/sample_advice.hh"
 
 namespace skein {
 
@@ -18,14 +19,19 @@ struct Preview {
   }
   // Once `rooms` have changed.
   void judge_again();
+  // The first call may take seconds.
+  const SampleWork& sample_work();
 
   std::vector<HostRoom> rooms;
   const Network network;
   const Demand demand;
   const Placement placement;
-  const Survey found;
+  Survey found;
   std::vector<HostNeeds> needs;
   Fit fit;
+
+ private:
+  std::optional<SampleWork> sample_work_;
 };
 
 // README.md gives the format. `scale` is the --scale that the scenario was loaded with.

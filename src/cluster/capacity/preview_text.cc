@@ -73,8 +73,13 @@ Lines coverage(const Json& preview) {
   const Json& shares = preview["coverage"];
   Lines lines{fmt::format("over the first {:g} s ({})", seconds_of(preview["surveyed"]["until_ns"]),
                           counted(preview["surveyed"]["slots"], "slot"))};
-  for (const auto& [name, share] : shares["terminals"].items())
-    lines.push_back(fmt::format("{:.2f}% of \"{}\" have a satellite", 100 * share.get<double>(), name));
+  constexpr size_t kMostGroups = 12;  // A matrix's cities can be thousands.
+  if (shares["terminals"].size() > kMostGroups) {
+    add_stations(shares["terminals"], "group", lines);
+  } else {
+    for (const auto& [name, share] : shares["terminals"].items())
+      lines.push_back(fmt::format("{:.2f}% of \"{}\" have a satellite", 100 * share.get<double>(), name));
+  }
   add_stations(shares["endpoints"], "endpoint", lines);
   add_stations(shares["gateways"], "gateway", lines);
   return lines;

@@ -19,9 +19,6 @@ constexpr size_t kHotSpots = 5, kMissingRoutes = 3;
 // next slot, and the time spent on routes, to about a second each.
 constexpr double kMostRouterEpochs = 1e7, kMostRoutes = 5e8;
 
-// Of every thread, since a large table is shared out.
-double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
 // A run's preview must be over before its hosts have started.
 unsigned threads_for(const Network& network) {
   constexpr double kShareS = 0.05;
@@ -222,6 +219,8 @@ void divide_by_time(Survey& found, RunTime first_slot_end) {
 }
 
 }  // namespace
+
+double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 Survey survey(const Network& network, const Demand& demand, const Placement& placement, SurveyEffort effort) {
   Survey found;

@@ -61,6 +61,9 @@ struct SurveyEffort {
 };
 inline constexpr SurveyEffort kThoroughSurvey{8, 200'000}, kQuickSurvey{1, 20'000};
 
+// Of every thread, since a large table is shared out.
+double process_cpu_s();
+
 // Throws InputError if the route tables cannot fit in memory, though it holds only part of one itself.
 Survey survey(const Network& network, const Demand& demand, const Placement& placement, SurveyEffort effort);
 

@@ -8,6 +8,7 @@
 
 #include "base/files.hh"
 #include "base/spare_pages.hh"
+#include "base/thread_failures.hh"
 #include "cluster/host/result_requests.hh"
 #include "cluster/run/outside_mirror.hh"
 #include "cluster/transport/lookout.hh"
@@ -45,6 +46,7 @@ Host::Host(HostOptions options)
           store_.folder(), [this] { return callers_ > 0; },
           [this](bool is_stalled) { hear_of_disk(is_stalled); }),
       listener_(credentials_, spec_, [this](Caller& caller) { serve(caller); }) {
+  store_.set_sound_files(std::move(options.sound_files));
   spare_pages().start_keeping();
 }
 
@@ -57,23 +59,48 @@ Host::~Host() {
 
 std::vector<std::string> Host::restore() {
   for (const std::string& unsaved : rescue_output()) spdlog::warn("{}", unsaved);
-  std::vector<std::string> trouble = repair(true, true);
+  std::vector<std::string> trouble = trouble_in(repair(true, true));
   const Deadline deadline = after(kWaitForPeers);
   while (!trouble.empty() && std::chrono::steady_clock::now() < deadline && !shutting_down_) {
     std::this_thread::sleep_for(std::chrono::milliseconds{50});
-    trouble = repair(false, true);
+    trouble = trouble_in(repair(false, true));
   }
+  upkeep_.note_round(system_scheduler().now(), StoreCheck::kDone);
   const std::lock_guard lock(mutex_);
   restored_ = true;
   changed_.notify_all();
   return trouble;
 }
 
-void Host::maintain() {
-  if (!reserved_run().empty()) return;
-  if (spare_pages().free_older(SparePages::Clock::now() - kKeepMemory)) ::malloc_trim(0);
-  rescue_output();
-  repair(false, false);
+bool Host::maintain() {
+  if (is_idle()) replicator_->read_unread();
+  if (upkeep_.is_due(system_scheduler().now(), !reserved_run().empty(), replicator_->check())) do_round();
+  return is_idle() && replicator_->check() == StoreCheck::kReading;
+}
+
+void Host::do_round() {
+  try {
+    if (spare_pages().free_older(SparePages::Clock::now() - kKeepMemory)) ::malloc_trim(0);
+    rescue_output();
+    if (repair(false, false).met_run) return;
+  } catch (const std::exception& error) {
+    spdlog::warn("the store's upkeep failed, and will be tried again: {}", cause_of(error));
+  }
+  upkeep_.note_round(system_scheduler().now(), replicator_->check());
+}
+
+std::optional<HostOptions> Host::successor() {
+  const std::lock_guard lock(mutex_);
+  if (!next_cluster_ || !reserved_for_.empty() || is_rehearsing_) return std::nullopt;
+  // The client of a run that has yet to start may be waiting for this very restart.
+  for (const Hold& hold : holds_) {
+    if (hold.run.empty() || replicator_->attendance().has_attended(hold.run)) return std::nullopt;
+  }
+  return HostOptions{.cluster = *next_cluster_,
+                     .name = spec_.name,
+                     .is_by_cluster_up = is_by_cluster_up_,
+                     .arrival = replicator_->attendance().arrival(),
+                     .sound_files = store_.sound_files()};
 }
 
 // An offer reads all of the files, even if no host has room, so offers take only a small share of the time.
@@ -86,13 +113,17 @@ std::vector<std::string> Host::rescue_output() {
   return troubles;
 }
 
-std::vector<std::string> Host::repair(bool scrub, bool at_once) {
+RepairReport Host::repair(bool is_asked, bool at_once) {
   if (!replicator_) return {};
-  RepairReport report = archive_.maintain(scrub, at_once);
+  RepairReport report = archive_.maintain(is_asked, at_once);
   if (report.damaged + report.restored + report.spread > 0) {
     spdlog::info("store: {} damaged, {} restored, {} copied to peers", report.damaged, report.restored,
                  report.spread);
   }
+  return report;
+}
+
+std::vector<std::string> Host::trouble_in(RepairReport report) {
   if (report.complete) return {};
   if (!report.unreachable.empty()) {
     report.problems.push_back(fmt::format("cannot reach {}, so some copies may be missing here",
@@ -123,7 +154,10 @@ void Host::hear_of_disk(bool is_stalled) {
 }
 
 void Host::answer(ControlChannel& client, const AskSetup& /*request*/) {
-  client.send(Setup{cluster_.hosts, users_file_, spec_.data, is_by_cluster_up_, process_});
+  std::shared_lock lock(mutex_);
+  std::vector<HostSpec> hosts = (next_cluster_ ? *next_cluster_ : cluster_).hosts;
+  lock.unlock();
+  client.send(Setup{std::move(hosts), users_file_, spec_.data, is_by_cluster_up_, process_});
 }
 
 void Host::serve(Caller& caller) {
@@ -183,6 +217,21 @@ void Host::serve_client(ControlChannel& client) {
 std::string Host::reserved_run() const {
   const std::shared_lock lock(mutex_);
   return reserved_for_;
+}
+
+bool Host::is_idle() const {
+  const std::shared_lock lock(mutex_);
+  return reserved_for_.empty() && !is_rehearsing_;
+}
+
+// maintain() does the work, between runs.
+void Host::wait_until_checked() {
+  const std::shared_ptr<void> waiting = upkeep_.await_check();
+  replicator_->find_unread();
+  while (!is_checked()) {
+    if (shutting_down_) throw std::runtime_error("it is shutting down");
+    std::this_thread::sleep_for(std::chrono::milliseconds{20});
+  }
 }
 
 void Host::require_restored() {

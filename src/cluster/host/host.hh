@@ -13,6 +13,7 @@
 #include "cluster/run/run.hh"
 #include "cluster/run/stored_words.hh"
 #include "cluster/store/disk_watch.hh"
+#include "cluster/store/upkeep_clock.hh"
 
 namespace skein {
 
@@ -23,6 +24,7 @@ struct HostOptions {
   std::filesystem::path shared_store;
   bool is_by_cluster_up = false;
   Arrival arrival;
+  SoundFiles sound_files;  // What the Host before it in this process knew.
 };
 
 // A host's process: it answers clients and peers, keeps its store, and takes part in one run at a time.
@@ -33,15 +35,19 @@ class Host {
   // Leaves the run, if there is one.
   ~Host();
 
-  // Checks every stored object, and replaces what is damaged or missing. Returns what is still wrong.
+  // Replaces what is missing, or is found damaged. Returns what is still wrong.
   std::vector<std::string> restore();
-  // Brings objects back to three copies and concludes deserted runs, unless a run is under way. Call it every
-  // few seconds.
-  void maintain();
+  // Reads some of what is unread. Brings objects back to three copies and concludes deserted runs, if
+  // UpkeepClock says so. Call it many times a second, and again at once if it returns true.
+  bool maintain();
+  // Whether it has read its store, and has had a round of repair since.
+  bool is_checked() const { return !replicator_ || replicator_->check() == StoreCheck::kDone; }
 
   // Ends the run on every host, and returns when this one has put it away.
   void finish_run();
   bool is_told_to_shut_down() const { return shutting_down_; }
+  // What another Host is to be made with, once this one has been asked to restart and is no longer needed.
+  std::optional<HostOptions> successor();
 
  private:
   void serve(Caller& caller);
@@ -59,6 +65,7 @@ class Host {
   void answer(ControlChannel& client, const AskChange& request);
   void answer(ControlChannel& client, const AskExec& request);
   void answer(ControlChannel& client, const AskRepair& request);
+  void answer(ControlChannel& client, const AskRestart& request);
   void answer(ControlChannel& client, const AskTakeOver& request);
   void answer(ControlChannel& client, const AskPassOn& request);
   void answer(ControlChannel& client, const HandedOver& request);
@@ -77,12 +84,16 @@ class Host {
   HostRun& started_run(const std::string& id);
   std::string reserved_run() const;
   void wait_until_restored();
+  void wait_until_checked();
+  bool is_idle() const;
+  void do_round();
   // For what another host could answer. Throws CatchingUp.
   void require_restored();
   // With `mutex_` held. A host that shares its store has nothing to copy.
   bool is_catching_up() const { return replicator_ && !restored_; }
   std::vector<std::string> rescue_output();
-  std::vector<std::string> repair(bool scrub, bool at_once);
+  RepairReport repair(bool is_asked, bool at_once);
+  static std::vector<std::string> trouble_in(RepairReport report);
 
   const Cluster cluster_;
   const HostSpec spec_;
@@ -97,6 +108,7 @@ class Host {
   HostContext context_;
   StoredWords stored_words_{store_, spec_.name};
   Deadline next_offer_{};  // Of output that this disk cannot store, to the other hosts.
+  UpkeepClock upkeep_{system_scheduler().now()};
 
   std::atomic<bool> shutting_down_ = false, stop_wanted_ = false;
   mutable std::shared_mutex mutex_;
@@ -107,7 +119,8 @@ class Host {
   std::optional<std::pair<Scene, Live>> last_live_;  // Of the last run that ended: all of its live feed.
   LastWords last_words_;
   std::list<Hold> holds_;
-  HostRun* run_ = nullptr;  // Valid while `mutex_` is held.
+  std::optional<Cluster> next_cluster_;  // See AskRestart.
+  HostRun* run_ = nullptr;               // Valid while `mutex_` is held.
   bool is_rehearsing_ = false;
   Rehearsal* rehearsal_ = nullptr;  // Likewise.
 

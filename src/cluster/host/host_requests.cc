@@ -69,6 +69,8 @@ void Host::answer(ControlChannel& client, const Reserve& request) {
   if (is_rehearsing_) throw std::runtime_error("the cluster is busy with a rehearsal");
   if (shutting_down_ || std::ranges::any_of(holds_, &Hold::bars_runs))
     throw std::runtime_error("the cluster is being brought down");
+  if (next_cluster_)
+    throw CatchingUp(fmt::format("{} is about to restart with a new cluster file", spec_.name));
   if (request.run.empty()) throw InputError("a run needs an id");
   last_snapshot_.reset();
   const Posted reservation(std::move(lock), changed_, reserved_for_, request.run);
@@ -144,7 +146,10 @@ void Host::answer(ControlChannel& client, const AskStatus& request) {
   status.awaited = std::move(awaited);
   lock.lock();
   last_words_.add_to(status, request.run);
-  status.is_catching_up = is_catching_up();
+  status.is_catching_up = is_catching_up() || (next_cluster_ && reserved_for_.empty());
+  status.wants_a_gap = replicator_ && reserved_for_.empty() &&
+                       upkeep_.wants_a_gap(system_scheduler().now(), replicator_->check());
+  status.is_checking = restored_ && !is_checked();
   lock.unlock();
   if (!request.run.empty() && status.word_on != request.run && status.run != request.run && replicator_) {
     if (std::optional<Progress> word = stored_words_.on(request.run)) {
@@ -204,13 +209,33 @@ void Host::answer(ControlChannel& client, const AskExec& request) {
 
 void Host::answer(ControlChannel& client, const AskRepair& request) {
   wait_until_restored();
+  if (!replicator_) return client.send(Done{});
+  if (request.reads == AskRepair::Reads::kUnread) wait_until_checked();
+  if (request.reads == AskRepair::Reads::kEverything) {
+    replicator_->check_everything();
+  } else if (!reserved_run().empty()) {
+    if (request.is_handed_over) replicator_->end_arrival();
+    return client.send(Done{replicator_->describe_damage()});
+  }
   const std::vector<std::string> unsaved =
       rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
-  if (request.is_handed_over && replicator_) replicator_->end_arrival();
-  std::vector<std::string> trouble = repair(true, true);
+  if (request.is_handed_over) replicator_->end_arrival();
+  std::vector<std::string> trouble = trouble_in(repair(true, true));
   // They may be what takes the room.
   if (!trouble.empty()) trouble.insert(trouble.end(), unsaved.begin(), unsaved.end());
   client.send(Done{std::move(trouble)});
+}
+
+void Host::answer(ControlChannel& client, const AskRestart& request) {
+  Cluster next = load_cluster(cluster_.file);
+  if (!replicator_ || !std::ranges::equal(next.hosts, request.hosts, &HostSpec::is_at))
+    throw std::runtime_error(fmt::format("its own file, {}, has other hosts", cluster_.file.string()));
+  next.hosts[index_of(next.find(spec_.name))].data = spec_.data;
+  replicator_->attendance().mark_outdated();
+  std::unique_lock lock(mutex_);
+  next_cluster_ = std::move(next);
+  lock.unlock();
+  client.send(Done{});
 }
 
 void Host::answer(ControlChannel& client, const AskTakeOver& request) {

@@ -13,12 +13,18 @@ bool FrameLane::is_called(RunTime /*now*/) const noexcept {
   const Nanos now = own_time(), rested = now - turned_at_.load(std::memory_order_relaxed);
   const PeerPort* const port = handler_.port();
   if (port != nullptr && !port->may_need(peers_)) return rested >= kLongestRest;
-  if (rested >= kLookEvery) return true;
+  // A turn that finds nothing would count as work, and make a host that waits seem slow.
+  const bool is_patient = patience() > Nanos{0};
+  if (rested >= (is_patient ? kLongestRest : kLookEvery) || has_input_.load(std::memory_order_relaxed))
+    return true;
   if (port == nullptr) return false;
   if (port->progress() > progress_.load(std::memory_order_relaxed)) return true;
-  if (!port->is_held_up() || now < peeked_at_.load(std::memory_order_relaxed) + kPeekEvery) return false;
+  if (!is_patient && !port->is_held_up()) return false;
+  if (now < peeked_at_.load(std::memory_order_relaxed) + (is_patient ? kLookEvery : kPeekEvery)) return false;
   peeked_at_.store(now, std::memory_order_relaxed);
-  return thread.has_input();
+  if (!thread.has_input()) return false;
+  has_input_.store(true, std::memory_order_relaxed);
+  return true;
 }
 
 Nanos FrameLane::patience() const noexcept {
@@ -28,6 +34,7 @@ Nanos FrameLane::patience() const noexcept {
 
 RunTime FrameLane::turn(RunTime /*now*/) {
   turned_at_.store(own_time(), std::memory_order_relaxed);
+  has_input_.store(false, std::memory_order_relaxed);
   if (const PeerPort* const port = handler_.port())
     progress_.store(port->progress(), std::memory_order_relaxed);
   thread.poll();

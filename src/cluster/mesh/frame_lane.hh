@@ -26,6 +26,7 @@ class FrameLane final : public Task {
   // As its last turn began. Offline the run's time stands still while a host waits, so these are own times.
   std::atomic<RunTime> progress_{};
   std::atomic<Nanos> turned_at_{};
+  mutable std::atomic<bool> has_input_{false};  // As a peek has found since.
   alignas(64) mutable std::atomic<Nanos> peeked_at_{};
 };
 

@@ -134,7 +134,9 @@ struct Status {
   Progress word;
 
   std::vector<std::string> awaited;  // The runs for which clients hold it.
-  bool is_catching_up = false;       // It refuses requests with CatchingUp.
+  bool is_catching_up = false;       // It is repairing its store, or about to restart, and takes no run.
+  bool wants_a_gap = false;          // Its upkeep is overdue or awaited, and a run would cut that short.
+  bool is_checking = false;          // It has yet to read some of its store, or to mend what that showed.
 
   bool is_idle() const { return state == State::kIdle; }
   bool is_running() const { return state == State::kRunning; }
@@ -153,16 +155,29 @@ struct ChangeMade {
   RunTime at{};
   int64_t at_unix_ns = 0;
 };
-// Answer: Done, when the host has restored its copies.
+// Answer: Done, when the host has read what it is asked to. Unless it is then in a run, it first restores its
+// copies.
 struct AskRepair {
+  enum class Reads : uint8_t {
+    kLittle,
+    kUnread,      // See Scrubber. It does that between runs.
+    kEverything,  // At once.
+  };
+
   bool is_handed_over = false;  // See Arrival.
+  Reads reads = Reads::kLittle;
+};
+// The host reads its cluster file again, and declines unless that has these hosts. It takes no new run, and
+// restarts with that file once it is idle and no client needs it. Answer: Done, at once.
+struct AskRestart {
+  std::vector<HostSpec> hosts;
 };
 // Answer: Done; then the process ends. A host that is in a run declines.
 struct AskShutDown {};
 // Answer: Setup.
 struct AskSetup {};
 struct Setup {
-  std::vector<HostSpec> hosts;  // Of the cluster file that it was started with. They have no `data`.
+  std::vector<HostSpec> hosts;  // Of the cluster file that it was started, or will restart, with. No `data`.
   std::string file;             // That file's name.
   std::string data;             // Its data folder.
   bool is_by_cluster_up = false;
@@ -347,7 +362,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver, HandedOver, AskPassOn, AskAdopt>;
+                 AskTakeOver, HandedOver, AskPassOn, AskAdopt, AskRestart>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

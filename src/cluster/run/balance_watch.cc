@@ -23,6 +23,8 @@ std::optional<MoveRequest> BalanceWatch::look(std::span<const Progress> hosts,
   if (std::optional<Balancer::Advice> advice = balancer_.take_advice(up & ~spared, working_ & up)) {
     advice_ = std::move(*advice);
     is_urgent_ = !moves_freely_ || !advice_.relieved.empty();
+  } else if (std::vector<double> speeds = balancer_.first_speeds(working_ & up); !speeds.empty()) {
+    advice_.speeds = std::move(speeds);
   }
 
   // Time for a report to come, for the hosts to agree, and for a host that builds more slowly than this one.
@@ -32,11 +34,12 @@ std::optional<MoveRequest> BalanceWatch::look(std::span<const Progress> hosts,
   soonest += std::chrono::duration_cast<Nanos>(kToAgree * std::max(advice_.rate, 1.0)) + 2 * rebuild;
 
   if (search_.valid()) return take_found(soonest);
-  if (std::exchange(is_urgent_, false)) {
+  if (survey_.valid()) {
+    search_when_due(placement, soonest);
+  } else if (std::exchange(is_urgent_, false)) {
     search_at_once(placement);
-  } else if (moves_freely_ && may_be_cut_again(layout_.network.scenario().background) &&
-             (working_ & ~up) == 0 && soonest >= awaited_until_) {
-    search_for_next_cut(placement, soonest);
+  } else if (moves_freely_ && (working_ & ~up) == 0 && soonest >= awaited_until_) {
+    survey_for_next_cut(soonest);
   }
   return std::nullopt;
 }
@@ -77,28 +80,44 @@ void BalanceWatch::search_at_once(const std::vector<HostId>& placement) {
   });
 }
 
-// A move takes about as long as `kCost` of the time between two, and saves only time in which a host is busy.
-void BalanceWatch::search_for_next_cut(const std::vector<HostId>& placement, RunTime soonest) {
-  constexpr double kCost = 0.04, kMostlyIdle = 0.2;
+void BalanceWatch::survey_for_next_cut(RunTime soonest) {
+  constexpr double kMostlyIdle = 0.2;
   const Network& network = layout_.network;
   const RunTime from = next_cut_time(network, std::max(from_, placed_at_), soonest, advice_.rate);
-  // The hosts' speeds would be stale by then.
+  // The run's pace may be another by then.
   if (from - soonest > 3 * kBetweenCuts * std::max(advice_.rate, 1.0)) return;
-  if (from + kBetweenCuts / 3 > layout_.end || advice_.occupied < kMostlyIdle ||
-      std::ranges::max(advice_.speeds) <= 0)
-    return;
+  if (from + kBetweenCuts / 3 > layout_.end || advice_.occupied < kMostlyIdle) return;
   searched_for_ = placed_at_;
   from_ = from;
   until_ = next_cut_time(network, from, from, advice_.rate);
-  search_ = std::async(std::launch::async, [this, placement, advice = advice_, from, until = until_] {
-    return better_placement(recutter_.cutter_for(from, until), placement, advice.speeds,
-                            1 + kCost / std::min(advice.occupied, 1.0));
+  survey_ =
+      std::async(std::launch::async, [this, from, until = until_] { recutter_.cutter_for(from, until); });
+}
+
+// The load is surveyed early and cut late, so that the hosts' speeds are fresh. A move takes about as long as
+// `kCost` of the time between two, and saves only time in which a host is busy.
+void BalanceWatch::search_when_due(const std::vector<HostId>& placement, RunTime soonest) {
+  constexpr double kCost = 0.04;
+  constexpr Nanos kBetweenLooks = std::chrono::milliseconds{100};
+  if (survey_.wait_for(Nanos{0}) != std::future_status::ready) return;
+  if (!is_outdated() && from_ - soonest > (search_time_ * 3 / 2 + kBetweenLooks) * advice_.rate) return;
+  survey_.get();
+  if (is_outdated() || std::ranges::max(advice_.speeds) <= 0) {
+    from_ = RunTime{};
+    return;
+  }
+  search_ = std::async(std::launch::async, [this, placement, advice = advice_] {
+    const auto start = std::chrono::steady_clock::now();
+    auto found = better_placement(recutter_.cutter(), placement, advice.speeds,
+                                  1 + kCost / std::min(advice.occupied, 1.0));
+    search_time_ = std::chrono::steady_clock::now() - start;
+    return found;
   });
 }
 
 // No change can hold before one that is agreed, so a move is asked for as late as it can be.
 std::optional<MoveRequest> BalanceWatch::take_found(RunTime soonest) {
-  const bool is_outdated = searched_for_ != placed_at_ || (is_urgent_ && from_ > RunTime{});
+  const bool is_outdated = this->is_outdated();
   if ((soonest < from_ && !is_outdated) || search_.wait_for(Nanos{0}) != std::future_status::ready)
     return std::nullopt;
   std::optional<std::vector<HostId>> found = search_.get();

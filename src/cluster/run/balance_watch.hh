@@ -25,7 +25,9 @@ class BalanceWatch {
   HostSet take_reports(std::span<const Progress> hosts, const std::vector<HostId>& placement,
                        RunTime placed_at);
   void search_at_once(const std::vector<HostId>& placement);
-  void search_for_next_cut(const std::vector<HostId>& placement, RunTime soonest);
+  void survey_for_next_cut(RunTime soonest);
+  void search_when_due(const std::vector<HostId>& placement, RunTime soonest);
+  bool is_outdated() const { return searched_for_ != placed_at_ || (is_urgent_ && from_ > RunTime{}); }
   std::optional<MoveRequest> take_found(RunTime soonest);
 
   const RunPlan& plan_;
@@ -36,7 +38,10 @@ class BalanceWatch {
   HostSet working_ = 0;      // The hosts with satellites from then.
   Balancer::Advice advice_;  // The latest.
   bool is_urgent_ = false;   // It should be followed at once.
-  Recutter recutter_;        // The search's, while there is one.
+  // These two are the survey's or the search's, while there is one.
+  Recutter recutter_;
+  Nanos search_time_ = std::chrono::milliseconds{200};  // The last one's.
+  std::future<void> survey_;
   std::future<std::optional<std::vector<HostId>>> search_;
   RunTime searched_for_{};           // Its `placed_at`.
   RunTime awaited_until_{};          // For a move that has been asked for.

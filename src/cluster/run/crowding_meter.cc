@@ -1,5 +1,6 @@
 #include "cluster/run/crowding_meter.hh"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/courtesy.hh"
+#include "base/idle_poller.hh"
 #include "dataplane/scheduler/thread_plan.hh"
 
 // See proc(5). A thread or a process may end at any moment, and its files then read as empty.
@@ -46,6 +49,7 @@ Nanos processor_time_of(const std::filesystem::path& process) {
   constexpr int kFieldsBeforeTimes = 11, kTimes = 4;
   std::string line, skipped;
   std::getline(std::ifstream{process / "stat"}, line, '\0');
+  if (line.find(fmt::format("({})", IdlePoller::kName)) != std::string::npos) return Nanos{0};
   std::istringstream fields{line.substr(line.rfind(')') + 1)};
   for (int field = 0; field < kFieldsBeforeTimes; ++field) fields >> skipped;
   int64_t sum = 0, ticks = 0;
@@ -53,7 +57,7 @@ Nanos processor_time_of(const std::filesystem::path& process) {
   return Nanos{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * sum;
 }
 
-// A host's only descendants are its sandbox and the applications in it.
+// A host's only descendants that work are its sandbox and the applications in it.
 Nanos descendants_ran() {
   Nanos sum{0};
   for (std::vector<std::filesystem::path> parents{kProcesses / "self"}; !parents.empty();) {
@@ -74,12 +78,14 @@ Nanos rise(Nanos& last, Nanos now) { return std::max(Nanos{0}, now - std::exchan
 
 void CrowdingMeter::add_to(std::span<Waits> seconds) {
   if (seconds.empty()) return;
+  const Courtesy courtesy;
   const Nanos crowded =
       std::min(rise(waited_, forwarding_threads_waited()), rise(applications_ran_, descendants_ran()));
   for (Waits& second : seconds) second.crowded = crowded / std::ssize(seconds);
 }
 
 Nanos CoreWaitMeter::read() {
+  const Courtesy courtesy;
   std::map<std::string, Nanos> before = std::exchange(waited_, {});
   Nanos longest{0};
   for (const std::filesystem::path& thread : threads_of(kProcesses / "self")) {

@@ -43,8 +43,10 @@ std::optional<MoveRequest> LocalWork::better_placement(std::span<const Progress>
   if (plan_.no_moves || !layout_->placement.cutter) return std::nullopt;
   if (!balance_) {
     balance_.emplace(plan_, *layout_,
-                     Circumstances{plan_.offline || layout_->placement.front, is_light(layout_->demand),
-                                   peers_.mesh().is_one_machine()});
+                     Circumstances{.offline = plan_.offline || layout_->placement.front,
+                                   .is_light = is_light(layout_->demand),
+                                   .share_a_machine = peers_.mesh().is_one_machine(),
+                                   .has_slack = layout_->network.scenario().background.has_slack()});
   }
   return balance_->look(hosts, sky_->placement(), sky_->placed_at(),
                         shard_->engine().timeline().rebuild_time());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cluster/run/local_work.hh"
+#include "results/merge/demands_table.hh"
 
 namespace skein {
 
@@ -86,6 +87,9 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   shard_->finish();
   for (const std::string& reason : shard_->doubts()) writer.append(Doubt{reason});
   record_seconds(end);
+  if (const Scenario& scenario = layout_->network.scenario(); scenario.record_demands)
+    record_demands(scenario, shard_->engine().take_demands(),
+                   std::bind_front(&PartWriter::append_all, &writer));
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});
   writer.append(NodeTable{shard_->engine().take_node_counts(), finished_at_});

@@ -6,6 +6,7 @@
 
 #include "base/spare_pages.hh"
 #include "cluster/run/local_work.hh"
+#include "model/scenario/read_slack.hh"
 #include "results/merge/describe.hh"
 
 namespace skein {
@@ -101,12 +102,8 @@ void LocalWork::build() {
                    own.worker_speed / 1e6, plan_.forms.empty() ? "steps" : "hops");
     return peers_.exchange_powers(own);
   });
-  if (layout_->network.scenario().background.has_slack() && !layout_->placement.front &&
-      (!plan_.offline || (plan_.replay && plan_.replay->packets > 0))) {
-    throw InputError(
-        "background.slack parks only synthetic packets, and real ones would keep the hosts in step; add "
-        "background.lead, or run with --offline and no --packets");
-  }
+  if (!plan_.offline || (plan_.replay && plan_.replay->packets > 0))
+    check_slack_with_real_packets(layout_->network.scenario().background);
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;
   header_.offline = plan_.offline;

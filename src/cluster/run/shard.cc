@@ -53,9 +53,6 @@ ThreadRequest thread_request(const Network& network, const RunPlan& plan, HostId
                              double share) {
   const std::optional<HostId> front = place_front(
       network.scenario(), plan.hosts, with_forms(std::vector<HostPower>(plan.hosts.size()), plan));
-  // It then only follows the flows and takes the feed in.
-  constexpr unsigned kWorkersBesideFront = 2;
-  const bool is_spared = front == host && form_of(plan, host).rests;
   // Hosts that share their cores would all pin their workers to the same ones.
   return {.cores = plan.hosts_sharing_cores > 1 ? Cores{} : plan.cores,
           .workers = plan.workers,
@@ -66,7 +63,7 @@ ThreadRequest thread_request(const Network& network, const RunPlan& plan, HostId
           .network_cores = form_of(plan, host).network_cores,
           .replayed_packets = plan.replay ? plan.replay->packets : 0,
           .follows_front = front && front != host,
-          .most_workers = is_spared ? kWorkersBesideFront : kMaxWorkers};
+          .has_only_front = front == host && form_of(plan, host).rests};
 }
 
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
@@ -153,6 +150,10 @@ Shard::Shard(const ShardSetup& setup)
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change,
                           .last_entries_folder = setup.apps_folder.parent_path()});
+  // Between machines a core that polls delays the kernel's own threads, which carry the frames.
+  const bool has_all_hosts = std::max(setup.plan.hosts_sharing_cores, 1U) >= setup.plan.hosts.size();
+  if (const Cores cores = edge_->receiving_cores(); has_all_hosts && IdlePoller::would_help(cores))
+    idle_poller_.emplace(cores);
 }
 
 Shard::~Shard() {
@@ -234,6 +235,7 @@ void Shard::finish() {
   if (std::exchange(finished_, true)) return;
   refuse_guests();
   engine_.finish();
+  idle_poller_.reset();
   if (edge_) edge_->finish();
   if (replay_edge_) replay_edge_->finish();
 }

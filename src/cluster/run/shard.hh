@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/idle_poller.hh"
 #include "cluster/protocol/peer_protocol.hh"
 #include "cluster/protocol/protocol.hh"
 #include "cluster/run/live_feed.hh"
@@ -113,6 +114,7 @@ class Shard {
   mutable Fence fence_;
   Engine engine_;
   std::optional<Edge> edge_;
+  std::optional<IdlePoller> idle_poller_;
   std::optional<ReplayShares> replay_edge_;
   bool finished_ = false;
 

@@ -16,6 +16,11 @@ void Attendance::leave(const std::string& run) {
   enter({});
 }
 
+bool Attendance::is_in_run() const {
+  const std::lock_guard lock(mutex_);
+  return !run_.empty();
+}
+
 void Attendance::set_unrescued(std::vector<std::string> runs) {
   const std::lock_guard lock(mutex_);
   unrescued_ = std::move(runs);

@@ -10,6 +10,7 @@
 
 #include "base/scheduler.hh"
 #include "cluster/store/arrival.hh"
+#include "cluster/store/intakes.hh"
 #include "cluster/store/open_mirrors.hh"
 #include "cluster/store/roll.hh"
 
@@ -28,7 +29,7 @@ enum class Author : uint8_t {
 class Attendance {
  public:
   Attendance(Scheduler& scheduler, Roll cluster)
-      : cluster_(std::move(cluster)), writing_(scheduler.new_mutex()) {}
+      : cluster_(std::move(cluster)), intakes_(scheduler), writing_(scheduler.new_mutex()) {}
 
   // The hosts of its cluster file.
   const Roll& cluster() const { return cluster_; }
@@ -36,6 +37,7 @@ class Attendance {
   // A host is in a run from before it stores anything of it, until it has stored all that it will.
   void enter(const std::string& run);
   void leave(const std::string& run);
+  bool is_in_run() const;
   // Runs that it was in before it started, and whose remains it has yet to store.
   void set_unrescued(std::vector<std::string> runs);
   // Those, and the one that it is in.
@@ -59,18 +61,25 @@ class Attendance {
   Arrival arrival() const { return arrival_; }
   void set_arrival(Arrival arrival) { arrival_ = arrival; }
 
+  // The cluster has gone on to another file, with which this host will restart.
+  void mark_outdated() { is_outdated_ = true; }
+  // Whether hosts that are not in its file may have a run, or its result.
+  bool may_lack_hosts() const { return is_outdated_ || arrival().is_heir; }
+
   OpenMirrors& open_mirrors() { return open_mirrors_; }
+  Intakes& intakes() { return intakes_; }
 
  private:
   const Roll cluster_;
   OpenMirrors open_mirrors_;
+  Intakes intakes_;
   std::unique_ptr<Mutex> writing_;
   std::map<std::string, Author> rights_;  // Guarded by `writing_`.
   mutable std::mutex mutex_;              // Guards the four below.
   std::string run_;
   std::vector<std::string> unrescued_;
   std::set<std::string, std::less<>> attended_, yielded_to_others_;
-  std::atomic<bool> caught_up_ = false;
+  std::atomic<bool> caught_up_ = false, is_outdated_ = false;
   std::atomic<Arrival> arrival_{Arrival{}};
 };
 

@@ -18,6 +18,11 @@ Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories) {
     catalog.damaged.insert(inventory.damaged.begin(), inventory.damaged.end());
     catalog.running.insert(inventory.running.begin(), inventory.running.end());
     catalog.reachable.push_back(host);
+    if (!inventory.running.empty()) {
+      catalog.busy.insert(host);
+    } else if (!inventory.caught_up) {
+      catalog.catching_up.insert(host);
+    }
     catalog.witnesses += inventory.witness ? 1 : 0;
     catalog.has_outside_witness |= inventory.notes.has_mirrored || inventory.notes.vouches;
     catalog.lost_disks.insert(inventory.notes.disks.begin(), inventory.notes.disks.end());

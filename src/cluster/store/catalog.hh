@@ -29,6 +29,7 @@ struct Catalog {
   std::set<ObjectKey> damaged;   // Some host has set its copy aside. Another may have a sound one.
   std::set<std::string> running;
   std::vector<HostId> reachable;
+  std::set<HostId> busy, catching_up;  // Those that are in a run, and the others that have not caught up.
   std::vector<std::string> unreachable;
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;

@@ -40,17 +40,59 @@ std::set<std::string> runs_still_mirrored(const Catalog& all, bool awaits_peers)
 
 }  // namespace
 
-RepairReport Replicator::repair(bool scrub) {
+RepairReport Replicator::repair(bool is_asked) {
   const std::lock_guard lock{*repairing_};
   attendance_.set_unrescued({});
-  is_scrub_due_ = is_scrub_due_ || scrub;
+  bool met_run = false;
+  // A round that fails is tried again in its turn, and not at once.
+  const std::shared_ptr<void> end(nullptr, [&](void* /*nothing*/) {
+    if (check_ == StoreCheck::kMending && !met_run) check_ = StoreCheck::kDone;
+  });
   try {
-    return try_repair();
+    RepairReport report = try_repair(is_asked);
+    met_run = report.met_run;
+    return report;
   } catch (const std::system_error& error) {
     amiss_ = true;
     spdlog::warn("cannot repair the store just now: {}", error.what());
     return {.problems = {error.what()}, .complete = false};
   }
+}
+
+void Replicator::find_unread() {
+  const std::lock_guard lock{*repairing_};
+  scrubber_.find_unread();
+  note_unread();
+}
+
+void Replicator::read_unread() {
+  if (check_ != StoreCheck::kReading) return;
+  const std::lock_guard lock{*repairing_};
+  try {
+    scrubber_.step();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot check the store just now: {}", error.what());
+  }
+  note_unread();
+}
+
+void Replicator::note_unread() {
+  if (scrubber_.has_unread()) {
+    check_ = StoreCheck::kReading;
+  } else if (check_ == StoreCheck::kReading || store_.damage_count() != damage_seen_) {
+    check_ = StoreCheck::kMending;
+  }
+}
+
+std::vector<std::string> Replicator::describe_damage() {
+  std::vector<std::string> lines;
+  for (const auto& [key, why] : store_.contents().damaged)
+    lines.push_back(fmt::format("{} is damaged, and no sound copy could be had ({})", key.text(), why));
+  return lines;
+}
+
+void Replicator::check_everything() {
+  for (const ObjectInfo& info : store_.list()) store_.verify(info.key);
 }
 
 void Replicator::end_arrival() {
@@ -72,19 +114,19 @@ void Replicator::keep_company(bool is_settled) {
   store_.note_kin(Kin::kCompany, company);
 }
 
-RepairReport Replicator::try_repair() {
+RepairReport Replicator::try_repair(bool is_asked) {
   store_.recover();
   if (store_.has_newly_recovered()) amiss_ = true;
-  const bool scrub = is_scrub_due_;
-  if (scrub) {
-    for (const ObjectInfo& info : store_.list()) store_.verify(info.key);
-    is_scrub_due_ = false;
-  }
+  if (!has_synced_names_) store_.sync_names();
+  has_synced_names_ = true;
+  if (is_asked) scrubber_.find_unread();
+  scrubber_.step();
+  note_unread();
   RepairReport report;
   const unsigned damage = store_.damage_count();
   report.damaged = damage - std::exchange(damage_seen_, damage);
   const bool amiss = amiss_.exchange(false) || report.damaged > 0;
-  if (!scrub && !amiss && scheduler_.now() < next_survey_) return report;
+  if (!is_asked && !amiss && scheduler_.now() < next_survey_) return report;
   next_survey_ = scheduler_.now() + kSurveyInterval;
 
   const Catalog& all = report.catalog.emplace(catalog());
@@ -101,11 +143,16 @@ RepairReport Replicator::try_repair() {
   bool is_behind = false;
   const std::set<std::string> mirrored = runs_still_mirrored(all, awaits_peers_);
   for (const Holding& holding : all.objects) {
+    if (attendance_.is_in_run()) {
+      report.met_run = is_behind = true;
+      amiss_ = true;
+      break;
+    }
     if (is_mirror_name(holding.info.key.name) && mirrored.contains(holding.info.key.run)) {
       amiss_ = true;
       continue;
     }
-    if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
+    if (mend(holding, all, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
     if (holding.info.key.name != kTombstone) continue;
     const std::string& run = holding.info.key.run;
     if (!store_.is_removed(run)) is_behind = true;
@@ -113,22 +160,26 @@ RepairReport Replicator::try_repair() {
   }
   if (all.has_every_host() && !is_behind) attendance_.mark_caught_up(!peers_.network().is_disowned());
   keep_company(all.has_every_host() && !all.has_overruled && !attendance_.arrival().is_joining);
-  for (const auto& [key, why] : store_.contents().damaged) {
-    report.problems.push_back(
-        fmt::format("{} is damaged, and no sound copy could be had ({})", key.text(), why));
-    report.complete = false;
+  std::vector<std::string> unsound = describe_damage();
+  if (is_asked) {
+    for (const auto& [key, why] : scrubber_.failures())
+      unsound.push_back(fmt::format("{} could not be checked ({})", key.text(), why));
   }
+  report.problems.insert(report.problems.end(), unsound.begin(), unsound.end());
+  report.complete = report.complete && unsound.empty();
   if (!report.complete || !attendance_.is_caught_up()) amiss_ = true;
   return report;
 }
 
-size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
+size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreSites& known,
                         RepairReport& report) {
+  const std::vector<HostId>& reachable = all.reachable;
   const ObjectKey& key = holding.info.key;
   const bool is_tombstone = key.name == kTombstone;
   const size_t needed = is_tombstone ? hosts() : std::min<size_t>(kWantedCopies, hosts());
   // With a revision on every host, any one disk that is up to date shows that the run has a result.
-  const size_t wanted = key.name.starts_with(kRevisionPrefix) ? hosts() : needed;
+  const bool is_everywhere = is_tombstone || key.name.starts_with(kRevisionPrefix);
+  const size_t wanted = is_everywhere ? hosts() : needed;
   std::vector<HostId> holders = holding.holders;
   if (!holding.rivals.empty()) return holders.size();  // It may be the wrong one.
 
@@ -143,6 +194,9 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
     return ranked;
   };
   std::vector<HostId> untried = those_in_reach(hosts());
+  // A host that has come back is likely the one that lost the copy, and it has the time to fetch it.
+  std::stable_partition(untried.begin(), untried.end(),
+                        [&](HostId host) { return all.catching_up.contains(host); });
   // Hosts that have yet to start may have the other copies. A save gives one to the first two as a rule.
   // The last two hosts may as well be dead, though, so a lone copy does not wait for them.
   if (awaits_peers_ && wanted < hosts()) {
@@ -160,6 +214,7 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
     if (!had_one && std::ranges::count(lacking(), self()) == 0) return holders.size();
     Holding in_reach = holding;
     std::erase_if(in_reach.holders, has_fallen_silent);
+    const std::shared_ptr<void> intake = attendance_.intakes().add(key, Intakes::IfComing::kWait);
     if (!fetch(in_reach)) {
       amiss_ = true;
       if (is_extra) return holders.size();
@@ -171,20 +226,28 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
     holders.push_back(self());
   }
 
-  const auto give = [&](HostId, Transfer& transfer) {
-    is_tombstone ? transfer.give_tombstone(key.run, holding.roll) : transfer.give(holding.info);
-  };
+  const bool is_old_result = !is_everywhere && !all.running.contains(key.run);
+  size_t promised = 0;  // Of the holders, those that have yet to get it.
   for (std::vector<HostId> next = lacking(); !next.empty(); next = lacking()) {
-    std::erase(untried, next.front());
-    if (const Visit visit = peers_.visit(next.front(), give); visit.succeeded()) {
-      ++report.spread;
-      holders.push_back(visit.peer);
+    const HostId peer = next.front();
+    std::erase(untried, peer);
+    bool is_there = false;
+    const auto give = [&](HostId, Transfer& transfer) {
+      if (is_tombstone) transfer.give_tombstone(key.run, holding.roll);
+      is_there = is_tombstone || transfer.give_in_repair(holding.info);
+    };
+    // A host in a run fetches old results afterwards, as long as they are saved meanwhile.
+    const bool can_wait = all.busy.contains(peer) && is_old_result && holders.size() - promised > 1;
+    if (const Visit visit = can_wait ? Visit{} : peers_.visit(peer, give); visit.succeeded()) {
+      holders.push_back(peer);
+      is_there ? ++report.spread : ++promised;
     } else if (holders.size() < needed) {
       report.problems.push_back(visit.problem);
     }
   }
-  if (!known.further_holders(holders, peers_.in_order_for(key.run), wanted).empty()) amiss_ = true;
-  return holders.size();
+  if (promised > 0 || !known.further_holders(holders, peers_.in_order_for(key.run), wanted).empty())
+    amiss_ = true;
+  return holders.size() - promised;
 }
 
 // Every host that stays does this at once, and all come to the same holders.

@@ -19,12 +19,14 @@ Replicator::Replicator(Store& store, Cluster cluster, Credentials credentials, A
   attendance_.set_arrival(arrival);
 }
 
-Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler)
+Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler,
+                       uint64_t slice_bytes)
     : store_(store),
       scheduler_(scheduler),
       peers_(store, std::move(network), scheduler),
       attendance_(scheduler, everyone()),
-      repairing_(scheduler.new_mutex()) {
+      repairing_(scheduler.new_mutex()),
+      scrubber_(store, scheduler, slice_bytes, [this] { return attendance_.is_in_run(); }) {
   attendance_.set_unrescued(store_.unsaved_runs());
 }
 

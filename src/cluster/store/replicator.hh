@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "cluster/store/catalog.hh"
+#include "cluster/store/scrubber.hh"
 #include "cluster/store/store.hh"
 #include "cluster/store/store_peers.hh"
+#include "cluster/store/upkeep_clock.hh"
 #include "cluster/transport/listener.hh"
 
 namespace skein {
@@ -34,6 +36,7 @@ struct RepairReport {
   std::vector<std::string> problems;
   // False if too few peers answered to know what this host should hold, or if a copy could not be restored.
   bool complete = true;
+  bool met_run = false;            // This host was in a run, and so has left some copies to be made later.
   std::optional<Catalog> catalog;  // From before the repair, if the peers were asked.
 };
 
@@ -43,7 +46,8 @@ class Replicator {
  public:
   // credentials.name() says which host this is.
   Replicator(Store& store, Cluster cluster, Credentials credentials, Arrival arrival = {});
-  Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler);
+  Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler,
+             uint64_t slice_bytes = Scrubber::kSliceBytes);
 
   HostId self() const { return peers_.self(); }
   size_t hosts() const { return peers_.count() + 1; }
@@ -76,11 +80,20 @@ class Replicator {
   // `roll` has the hosts of the client's file, which may be newer than this host's.
   SaveReport remove(const std::string& run, Roll roll = {});
 
-  // Applies tombstones, and brings every object back to three copies, here first. At start-up, call it with
-  // `scrub`, which reads all local objects, while serve() is already answering. Without, call it every few
+  // Reads a slice of the local objects, applies tombstones, and brings every object back to three copies.
+  // At start-up, call it with `is_asked`, while serve() is already answering. Without, call it every few
   // seconds: it surveys the peers only if this host knows of something amiss, or has not for some minutes.
   // Until the first call, peers are told that runs with output in unsaved/ have not ended: store that first.
-  RepairReport repair(bool scrub);
+  RepairReport repair(bool is_asked);
+  // A round that is asked for does this too. See Scrubber.
+  void find_unread();
+  // Reads a slice of those, if there are any. Between runs, call it as often as can be.
+  void read_unread();
+  StoreCheck check() const { return check_; }
+  // A line for each local copy that is known to be damaged.
+  std::vector<std::string> describe_damage();
+  // Reads every local object at full speed, so that no damaged copy counts in a hand-over.
+  void check_everything();
   // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
   // without them, and returns what went wrong. The `lapsed` ones have missed removals since they left.
   std::vector<std::string> take_over(size_t staying, bool with_removals, std::set<HostId> lapsed);
@@ -100,10 +113,10 @@ class Replicator {
  private:
   SaveReport spread(const std::string& run, std::vector<HostId> holders, size_t wanted,
                     const StorePeers::Work& give);
-  RepairReport try_repair();
+  RepairReport try_repair(bool is_asked);
+  void note_unread();
   // Returns how many copies there then are.
-  size_t mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
-              RepairReport& report);
+  size_t mend(const Holding& holding, const Catalog& all, const StoreSites& known, RepairReport& report);
   Catalog survey(std::string_view run, StoreMessage::Kind request);
   void withdraw_removal(const std::string& run, const Roll& seen, HostId keeper);
   Roll everyone() const;
@@ -114,10 +127,12 @@ class Replicator {
   Scheduler& scheduler_;
   StorePeers peers_;
   Attendance attendance_;
-  std::set<HostId> lapsed_;           // Only in a takeover, which has a Replicator of its own.
-  std::atomic<bool> amiss_{true};     // Something is known to have too few copies.
+  std::set<HostId> lapsed_;        // Only in a takeover, which has a Replicator of its own.
+  std::atomic<bool> amiss_{true};  // Something is known to have too few copies.
+  std::atomic<StoreCheck> check_{StoreCheck::kMending};
   std::unique_ptr<Mutex> repairing_;  // Guards those below.
-  bool is_scrub_due_ = false;
+  Scrubber scrubber_;
+  bool has_synced_names_ = false;
   unsigned damage_seen_ = 0;
   Nanos next_survey_{};
   std::optional<Nanos> first_survey_;

@@ -259,8 +259,7 @@ bool Store::verify(const ObjectKey& key) {
     if (!reader) return false;
     while (!reader->next().empty()) {
     }
-    unless_read_only([&] { sync_folders(key.run); });  // Its writer may have died just after the rename.
-    drop_set_aside(reader->info());
+    confirm(reader->info());
     return true;
   } catch (const Damaged&) {
     return false;
@@ -268,6 +267,24 @@ bool Store::verify(const ObjectKey& key) {
     if (is_removed(key.run)) return false;
     throw;
   }
+}
+
+void Store::confirm(const ObjectInfo& sound) {
+  unless_read_only([&] { sync_folders(sound.key.run); });  // Its writer may have died just after the rename.
+  drop_set_aside(sound);
+}
+
+void Store::sync_names() {
+  std::set<std::string> runs;
+  for (const ObjectInfo& info : list()) runs.insert(info.key.run);
+  for (const std::string& run : runs) {
+    try {
+      unless_read_only([&] { disk_->sync_folder(path_in(kRunsFolder, run)); });
+    } catch (const std::system_error&) {
+      if (!is_removed(run)) throw;
+    }
+  }
+  unless_read_only([&] { disk_->sync_folder(kRunsFolder); });
 }
 
 StoreContents Store::contents(std::string_view run, const WillRead& will_read) {

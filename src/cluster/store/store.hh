@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -15,6 +16,7 @@
 #include "cluster/store/object.hh"
 #include "cluster/store/object_content.hh"
 #include "cluster/store/roll.hh"
+#include "cluster/store/sound_files.hh"
 
 namespace skein {
 
@@ -132,6 +134,10 @@ class Store {
   std::vector<ObjectKey> list_damaged(std::string_view run = {});
   // Reads the whole object, and makes sure that it is synced. False if it is missing or damaged.
   bool verify(const ObjectKey& key);
+  // The rest of that, for whoever has read the object through.
+  void confirm(const ObjectInfo& sound);
+  // Makes the names of all objects outlive a power cut. A writer may have died just after its rename.
+  void sync_names();
   bool has_damaged(const ObjectKey& key);
   // Makes way for a rival that is known to be the right one. Its own file is kept in damaged/.
   void displace(const ObjectKey& key);
@@ -139,6 +145,15 @@ class Store {
   unsigned damage_count() const { return damage_count_; }
   // Whether a stream has been recovered, or rescued files have come, since the last call.
   bool has_newly_recovered() { return recovered_.exchange(false); }
+
+  // The objects that are not among the sound files, or whose files have changed since. Sorted.
+  std::vector<ObjectKey> list_unread();
+  // Of the object's file. Nothing if it is gone.
+  std::optional<std::chrono::nanoseconds> last_change(const ObjectKey& key);
+  // For whoever has read an object through, with its last change from before that.
+  void note_sound(const ObjectKey& key, std::optional<std::chrono::nanoseconds> changed);
+  SoundFiles sound_files() const;
+  void set_sound_files(SoundFiles files);
 
   // As open(), for reading here and there. See ObjectContent.
   std::unique_ptr<ObjectContent> open_content(const ObjectKey& key, BlockPlace first, uint64_t end);
@@ -233,6 +248,7 @@ class Store {
   std::atomic<uint64_t> reserved_{0};
   mutable std::mutex mutex_;             // Guards those below.
   std::map<std::string, Doubt> doubts_;  // By path.
+  SoundFiles sound_;
   // The backups' files, each with the time that it was put there, whose objects here have been read through.
   std::set<std::pair<std::string, std::chrono::nanoseconds>> compared_;
 };

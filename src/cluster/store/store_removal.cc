@@ -240,6 +240,10 @@ void Store::purge(const std::string& run) {
   // The tombstone must outlast what it replaces.
   disk_->sync_folder(kRemovedFolder);
   disk_->sync_folder("");
+  {
+    const std::lock_guard lock(mutex_);
+    sound_.erase(sound_.lower_bound({run, ""}), sound_.lower_bound({run + '\0', ""}));
+  }
   try {
     for (const char* const folder : {kAttendedFolder, kMirroredFolder, kVouchedFolder, kWithdrawnFolder,
                                      kDamagedFolder, kIndexesFolder, kRunsFolder})

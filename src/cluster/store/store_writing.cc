@@ -258,6 +258,7 @@ void Store::publish(const std::string& written, const ObjectInfo& info) {
     // Replaces even an equal copy, since this one is known to be sound.
     disk_->rename(written, path);
     drop_doubt(path);
+    note_sound(key, last_change(key));
   }
   sync_folders(key.run);
   drop_set_aside(info);

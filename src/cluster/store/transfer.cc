@@ -18,7 +18,7 @@ constexpr uint64_t kSlowDiskRate = 10'000'000;
 
 bool has_info(Kind kind) {
   return kind == Kind::kGet || kind == Kind::kOffer || kind == Kind::kInfo || kind == Kind::kDamaged ||
-         kind == Kind::kBusy || kind == Kind::kWithdrawn;
+         kind == Kind::kBusy || kind == Kind::kWithdrawn || kind == Kind::kOfferInRepair;
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kEcho) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kComing) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -193,11 +193,15 @@ void Transfer::send_inventory(const Inventory& inventory) {
 }
 
 void Transfer::give(const ObjectInfo& info, uint64_t spare) {
-  offer(info, spare, [&] { send_object(info.key); });
+  offer({.kind = Kind::kOffer, .info = info, .spare = spare}, [&] { send_object(info.key); });
+}
+
+bool Transfer::give_in_repair(const ObjectInfo& info) {
+  return offer({.kind = Kind::kOfferInRepair, .info = info}, [&] { send_object(info.key); });
 }
 
 void Transfer::give(const ObjectInfo& info, const ContentSource& content, uint64_t spare) {
-  offer(info, spare, [&] {
+  offer({.kind = Kind::kOffer, .info = info, .spare = spare}, [&] {
     send({.kind = Kind::kInfo, .info = info});
     content([&](std::string_view block) { send({.kind = Kind::kBlock, .text = block}); });
   });
@@ -208,13 +212,18 @@ void Transfer::give_tombstone(const std::string& run, const Roll& roll) {
   receive(Kind::kDone, Kind::kDone);
 }
 
-void Transfer::offer(const ObjectInfo& info, uint64_t spare, const std::function<void()>& send_content) {
-  allow_for(info.bytes);
-  send({.kind = Kind::kOffer, .info = info, .spare = spare});
-  const StoreMessage wish = receive(Kind::kGet, Kind::kDone);
-  if (wish.kind == Kind::kDone) return;
-  reply(send_content);
+bool Transfer::offer(const StoreMessage& message, const std::function<void()>& send_content) {
+  allow_for(message.info.bytes);
+  send(message);
+  const Kind wish = receive().kind;
+  if (wish == Kind::kDone) return true;
+  if (wish == Kind::kGet) {
+    reply(send_content);
+  } else if (wish != Kind::kComing || message.kind != Kind::kOfferInRepair) {
+    throw WireError("a store message is out of turn");
+  }
   receive(Kind::kDone, Kind::kDone);
+  return wish == Kind::kGet;
 }
 
 ObjectInfo Transfer::download(const ObjectKey& key, const std::function<void(std::string_view)>& keep) {
@@ -262,10 +271,14 @@ void Transfer::send_object(const ObjectKey& key) {
   }
 }
 
-void Transfer::accept(const StoreMessage& offer, const Roll& cluster) {
+void Transfer::accept(const StoreMessage& offer, Attendance& attendance) {
   const ObjectInfo& offered = offer.info;
   const ObjectKey& key = offered.key;
-  if (key.name == kTombstone) return store_.remove(key.run, roll_in(offer.text), cluster);
+  if (key.name == kTombstone) return store_.remove(key.run, roll_in(offer.text), attendance.cluster());
+  using enum Intakes::IfComing;
+  const std::shared_ptr<void> intake =
+      attendance.intakes().add(key, offer.kind == Kind::kOffer ? kTakeToo : kLeave);
+  if (!intake) return send({.kind = Kind::kComing});
   const std::optional<ObjectInfo> held = store_.find(key);
   if (held && (*held == offered || held->supersedes(offered)) && store_.verify(key)) return;
   const auto room = store_.reserve_room(offered, offer.spare);
@@ -276,7 +289,8 @@ void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
   if (request.kind == Kind::kEcho) return send(request);
   if (request.kind == Kind::kGet) return send_object(request.info.key);
   if (request.kind == Kind::kCloseMirrors) return attendance.open_mirrors().close(std::string(request.text));
-  if (request.kind == Kind::kOffer) return accept(request, attendance.cluster());
+  if (request.kind == Kind::kOffer || request.kind == Kind::kOfferInRepair)
+    return accept(request, attendance);
   if (request.kind != Kind::kList && request.kind != Kind::kYield && request.kind != Kind::kYieldToAttendee)
     throw WireError("a store message is out of turn");
   const auto will_read = [this](const ObjectKey& key, uint64_t bytes) {

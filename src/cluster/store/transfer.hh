@@ -39,6 +39,9 @@ struct StoreMessage {
     kDisk,
     kWithdrawn,
     kEcho,  // Answered with itself, then kDone.
+    // As kOffer. But if the object is on its way from elsewhere, it is answered with kComing, then kDone.
+    kOfferInRepair,
+    kComing,
   };
 
   Kind kind = Kind::kDone;
@@ -87,6 +90,8 @@ class Transfer {
   void give(const ObjectInfo& info, uint64_t spare = 0);
   // The same for an object that is not in this store.
   void give(const ObjectInfo& info, const ContentSource& content, uint64_t spare);
+  // As the first, but it returns at once if another host is sending it too. Returns whether it is there.
+  bool give_in_repair(const ObjectInfo& info);
   void give_tombstone(const std::string& run, const Roll& roll);
   void close_mirrors(std::string_view run);
   void take(const ObjectKey& key);
@@ -102,8 +107,8 @@ class Transfer {
   void reply(const std::function<void()>& work);
   void answer(const StoreMessage& request, Attendance& attendance);
   void send_inventory(const Inventory& inventory);
-  void offer(const ObjectInfo& info, uint64_t spare, const std::function<void()>& send_content);
-  void accept(const StoreMessage& offer, const Roll& cluster);
+  bool offer(const StoreMessage& message, const std::function<void()>& send_content);
+  void accept(const StoreMessage& offer, Attendance& attendance);
   // Throws unless what `keep` was given is the object that it returns.
   ObjectInfo download(const ObjectKey& key, const std::function<void(std::string_view)>& keep);
   void send_object(const ObjectKey& key);

@@ -14,7 +14,7 @@
 namespace skein {
 
 // Raise it whenever any message between processes changes.
-inline constexpr uint32_t kProtocol = 13;
+inline constexpr uint32_t kProtocol = 14;
 
 // Which part of a host a connection is for.
 enum class Service : uint8_t { kControl, kStore, kMesh, kMirror };

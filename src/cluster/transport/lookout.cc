@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/cores.hh"
-#include "cluster/transport/name_book.hh"
 #include "cluster/transport/socket.hh"
 #include "cluster/transport/tls_stream.hh"
 
@@ -125,8 +124,6 @@ Lookouts& lookouts() {
 }  // namespace
 
 Heed post_lookout(const Credentials& self, const HostSpec& host, Deadline due) try {
-  look_up_ahead(host.address,
-                host.port);  // So the book of names is made before the lookouts, and outlasts them.
   return lookouts().post(self, host, due);
 } catch (const std::system_error&) {
   return nullptr;  // Out of threads. The host is then waited for each time.

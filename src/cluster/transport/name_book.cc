@@ -80,7 +80,8 @@ class KnownName : public std::enable_shared_from_this<KnownName> {
 
 std::shared_ptr<KnownName> refreshed(const std::string& name, uint16_t port) {
   static std::mutex mutex;
-  static std::map<std::pair<std::string, uint16_t>, std::shared_ptr<KnownName>> book;
+  // It is never destroyed, since a lookout may still be calling as the process ends.
+  static auto& book = *new std::map<std::pair<std::string, uint16_t>, std::shared_ptr<KnownName>>;
   const std::lock_guard lock{mutex};
   std::shared_ptr<KnownName>& known = book[{name, port}];
   if (!known) known = std::make_shared<KnownName>(name, port);

@@ -1,5 +1,6 @@
 #include "dataplane/edge/admission.hh"
 
+#include "base/prefetch.hh"
 #include "dataplane/access/packet_entry.hh"
 #include "model/topology/fleets.hh"
 
@@ -18,6 +19,9 @@ void Admission::Batch::add(const Entry& entry, std::string_view bytes, size_t mo
     if (taken_ == 0) return admission_.accounts_.turn_away(entry);
   }
   RealPacket& packet = *packets_[filled_++];
+  // The next is probably as large.
+  for (size_t at = kCacheLine; filled_ < taken_ && at < bytes.size(); at += kCacheLine)
+    __builtin_prefetch(&packets_[filled_]->payload[at], 1);
   packet.entry = entry;
   bytes.copy(packet.payload.data(), packet.payload.size());
 }

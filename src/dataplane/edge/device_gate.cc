@@ -7,26 +7,21 @@
 namespace skein {
 
 void DeviceGate::look_at_members() {
-  has_nat_ = sandbox_.has_nat(station_);
+  has_nat_ = sandbox_.has_nat(station_) && sandbox_.has_lan(station_);
   bridge_ = sandbox_.has_lan(station_) ? sandbox_.bridge_of(station_) : InterfaceState{.is_up = true};
   fits_all_ = bridge_.is_up ? SIZE_MAX : 0;
   for (size_t device = 0; device < sandbox_.count_devices(station_); ++device)
     fits_all_ = std::min<size_t>(fits_all_, sandbox_.interface_of_device(station_, device).mtu);
-  fits_some_cable_ = cables_up_ = cables_down_ = 0;
+  fits_some_cable_ = cables_down_ = 0;
   for (uint32_t cable = 0; cable < sandbox_.count_cable_places(station_); ++cable) {
     const auto far_end = sandbox_.interface_of_attached(station_, LanPlace::kFirstAttached + cable);
     if (!far_end) continue;
-    ++(far_end->is_up ? cables_up_ : cables_down_);
+    if (!far_end->is_up) ++cables_down_;
     fits_all_ = std::min<size_t>(fits_all_, far_end->mtu);
     fits_some_cable_ = std::max<size_t>(fits_some_cable_, far_end->mtu);
   }
-  // A NAT still has the connections of a machine that has left.
-  most_cables_ = std::max(
-      {most_cables_, cables_up_ + cables_down_, std::min(sandbox_.count_cable_places(station_), 1U)});
-  if (cables_up_ < most_cables_) fits_all_ = 0;
   is_altered4_ = has_altered_addresses_or_routes(IpVersion::k4);
   is_altered6_ = has_altered_addresses_or_routes(IpVersion::k6);
-  if (fits_all_ >= kMtu && !is_altered4_ && !is_altered6_) first_fragments_.clear();
   found_until_ = RunTime::min();
 }
 
@@ -34,19 +29,24 @@ void DeviceGate::look_at_members() {
 bool DeviceGate::has_altered_addresses_or_routes(IpVersion version) const {
   if (!sandbox_.has_lan(station_)) return false;
   if (!marks_in_rules(sandbox_, station_, version).empty()) return true;
-  for (LanPlace place{sandbox_.endpoint_of(station_)}; place.number < kLanSize; ++place.number) {
-    const bool is_cable = place.number - LanPlace::kFirstAttached < sandbox_.count_cable_places(station_);
-    if (!is_cable && !is_device(place.number)) continue;
+  for (LanPlace place{sandbox_.endpoint_of(station_), LanPlace::kFirstDevice}; is_device(place.number);
+       ++place.number) {
     const IpSummary probe{numbered_address(kFirstLanNumber - 1, version), address_on_lan(place, version)};
     if (route_of(sandbox_, link_, probe).on_lan != probe.destination) return true;
-    if (!is_cable && !device_holds(place.number, probe.destination)) return true;
+    if (!device_holds(place.number, probe.destination)) return true;
   }
   return false;
 }
 
-// A machine behind a cable can leave with no news of it.
+// There is no news of sockets or connections, so only a burst shares an answer about those. Nor is there any
+// of a machine that leaves from behind a cable.
 void DeviceGate::forget_old_answers(RunTime now) {
-  constexpr Nanos kAskEvery = std::chrono::seconds{1};
+  constexpr Nanos kBurst = std::chrono::milliseconds{1}, kAskEvery = std::chrono::seconds{1};
+  if (now >= connections_until_) {
+    connections_until_ = now + kBurst;
+    intercepted_.clear();
+    tracked_.clear();
+  }
   if (now < found_until_) return;
   found_until_ = now + kAskEvery;
   prospects_.clear();
@@ -56,6 +56,15 @@ void DeviceGate::forget_old_answers(RunTime now) {
     each.second->look(now);
     return each.second->is_over();
   });
+}
+
+// A packet of no connection may begin one, and an ICMP error goes by the packet that it quotes.
+IpAddress DeviceGate::tracked_receiver(const IpSummary& ip, std::string_view packet) {
+  std::string flow = flow_of(ip, packet);
+  if (const auto known = tracked_.find(flow); known != tracked_.end()) return known->second;
+  const std::optional<IpAddress> receiver = destination_after_nat(sandbox_, station_, ip, packet);
+  if (receiver && ip.may_be_answered) tracked_.emplace(std::move(flow), *receiver);
+  return receiver.value_or(ip.destination);
 }
 
 // The NAT joins fragments, so all go where the first does. One that comes before it waits in the endpoint.
@@ -68,7 +77,7 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
         });
     return first == first_fragments_.rend() ? ip.destination : first->receiver;
   }
-  const IpAddress receiver = destination_after_nat(sandbox_, station_, ip, packet);
+  const IpAddress receiver = tracked_receiver(ip, packet);
   if (ip.is_fragment) first_fragments_.push_back({ip.datagram_id, ip.source, receiver});
   if (first_fragments_.size() > kMostRemembered) first_fragments_.erase(first_fragments_.begin());
   return receiver;
@@ -103,14 +112,8 @@ const std::set<RouteTaken>& DeviceGate::possible_routes(const IpSummary& routed,
   return routes;
 }
 
-// There is no news of sockets or connections, so only a burst shares an answer.
-bool DeviceGate::goes_elsewhere(const IpSummary& ip, std::string_view packet, RunTime now) {
-  constexpr Nanos kAskEvery = std::chrono::milliseconds{1};
+bool DeviceGate::goes_elsewhere(const IpSummary& ip, std::string_view packet) {
   if (!is_for_lan(packet)) return false;
-  if (now >= intercepted_until_) {
-    intercepted_.clear();
-    intercepted_until_ = now + kAskEvery;
-  }
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
   if (is_new) known->second = is_intercepted(sandbox_, station_, ip, packet);
   return known->second;
@@ -122,7 +125,7 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
   if (!ip) return {};
   IpSummary routed = *ip;
   if (!is_for_lan(packet)) routed.destination = receiver_behind_nat(*ip, packet);
-  if (!lan_place_at(routed.destination)) return {};
+  if (!is_for_lan(packet) && routed.destination == ip->destination) return {};
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
   std::vector<Verdict> possible;
@@ -133,7 +136,7 @@ DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTi
       return each.refusal == one.refusal && each.search == one.search;
     });
   };
-  if (are_all({}) || goes_elsewhere(*ip, packet, now)) return {};
+  if (are_all({}) || goes_elsewhere(*ip, packet)) return {};
   return are_all(possible.front()) ? possible.front() : judge_by_marks(possible);
 }
 

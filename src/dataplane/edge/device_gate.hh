@@ -16,8 +16,8 @@ namespace skein {
 // No question tells what mark a firewall will give a packet. If its fate may depend on that, it is handed
 // over and delivered, and the result is in doubt unless no mark could have lost it.
 //
-// While every member can take a packet, and has its address and its plain route, one for the endpoint or a
-// device costs a few comparisons. For one thread at a time.
+// While every member can take a packet, and has its address and its plain route, one for a device costs a
+// few comparisons. So does one for the endpoint, unless a NAT may pass it on. For one thread at a time.
 class DeviceGate {
  public:
   struct Verdict {
@@ -35,7 +35,7 @@ class DeviceGate {
     if (std::exchange(asked_in_, interfaces_version) != interfaces_version) look_at_members();
     // A search must hear that its round has failed, before a packet begins the next.
     const bool fits = packet.size() <= fits_all_ && searches_.empty() && !is_altered(packet);
-    const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : fits || !has_nat_;
+    const bool is_sure = is_for_lan(packet) ? fits && is_device(lan_number_in(packet)) : !has_nat_;
     return is_sure ? Verdict{} : judge_by_receiver(packet, now);
   }
 
@@ -66,12 +66,13 @@ class DeviceGate {
   void look_at_members();
   bool has_altered_addresses_or_routes(IpVersion version) const;
   void forget_old_answers(RunTime now);
+  IpAddress tracked_receiver(const IpSummary& ip, std::string_view packet);
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
   size_t mtu_at(uint32_t place) const;
   bool device_holds(uint32_t place, const IpAddress& address) const;
   bool is_outdated(uint32_t place, const Receiver& receiver) const;
   const std::set<RouteTaken>& possible_routes(const IpSummary& routed, std::string_view packet);
-  bool goes_elsewhere(const IpSummary& ip, std::string_view packet, RunTime now);
+  bool goes_elsewhere(const IpSummary& ip, std::string_view packet);
   Verdict judge_by_receiver(std::string_view packet, RunTime now);
   Verdict judge_by_marks(const std::vector<Verdict>& possible);
   Verdict judge_by_route(const RouteTaken& route, size_t bytes, RunTime now);
@@ -87,15 +88,16 @@ class DeviceGate {
   size_t fits_some_cable_ = 0;
   InterfaceState bridge_;
   bool has_nat_ = false, is_altered4_ = false, is_altered6_ = false;
-  uint32_t cables_up_ = 0, cables_down_ = 0, most_cables_ = 0;
+  uint32_t cables_down_ = 0;
   std::map<IpAddress, Prospect> prospects_;
   std::map<IpAddress, std::shared_ptr<NeighbourSearch>> searches_;
   std::shared_ptr<NeighbourSearch> dead_end_;
-  // Both by flow_of().
+  // All by flow_of().
   std::map<std::string, std::set<RouteTaken>> routes_;
   std::map<std::string, bool> intercepted_;
+  std::map<std::string, IpAddress> tracked_;
   std::map<IpVersion, std::set<uint32_t>> marks_;  // In the endpoint's rules.
-  RunTime found_until_{}, intercepted_until_{};
+  RunTime found_until_{}, connections_until_{};
   std::vector<FirstFragment> first_fragments_;  // The oldest first.
 };
 

@@ -5,6 +5,7 @@
 #include "apps/api/endpoint_api.hh"
 #include "apps/launcher/open_files.hh"
 #include "base/cgroup.hh"
+#include "base/idle_poller.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/access/addresses.hh"
 #include "dataplane/edge/admission.hh"
@@ -25,6 +26,13 @@ Cores receiving_core(const EdgeSetup& setup, size_t transmitter) {
   return {theirs[transmitter % theirs.size()]};
 }
 
+// 4 GiB is over 2 s of 10 Gbit/s.
+PacketRing::Keeping keeping_for(const EdgeSetup& setup, StationShare share) {
+  constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
+  const double bytes = std::min(kMostBytes, kShareOfMemory * usable_memory_bytes());
+  return {setup.api_cores, static_cast<uint64_t>(bytes) / share.divisor};
+}
+
 // An endpoint's later links are next to each other.
 void join_last_to(uint32_t owner, std::vector<StationSpec>& stations) {
   StationSpec& link = stations.back();
@@ -35,7 +43,7 @@ void join_last_to(uint32_t owner, std::vector<StationSpec>& stations) {
 }
 
 SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations, uint32_t shares,
-                             const std::optional<Scratch>& scratch) {
+                             const std::optional<Scratch>& scratch, const AppImages& images) {
   const Network& network = setup.network;
   SandboxSpec spec{
       .hosts_file = hosts_file(network),
@@ -43,7 +51,8 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
       .sending_sockets = stations.size(),
       .cores = setup.app_cores,
       .needed_folders = {setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment)},
-      .scratch = scratch ? scratch->spec() : ScratchSpec{}};
+      .scratch = scratch ? scratch->spec() : ScratchSpec{},
+      .layers = images.layers()};
   for (const EndpointId endpoint : stations.endpoints_of({})) {
     const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::transmitters(true));
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
@@ -60,13 +69,6 @@ uint32_t usual_in_flight(const Scenario& scenario, unsigned hosts) {
   const TerminalRates rates = terminal_rates(scenario);
   const double bps = std::max(rates.fastest_bps, kShareInUse * rates.total_bps / hosts);
   return static_cast<uint32_t>(std::clamp(kSeconds * bps / (8 * kMtu), kFewest, kMost));
-}
-
-// 4 GiB is over 2 s of 10 Gbit/s.
-PacketRing::Keeping keeping_for(const EdgeSetup& setup, StationShare share) {
-  constexpr double kMostBytes = uint64_t{4} << 30, kShareOfMemory = 0.25;
-  const double bytes = std::min(kMostBytes, kShareOfMemory * usable_memory_bytes());
-  return {setup.api_cores, static_cast<uint64_t>(bytes) / share.divisor};
 }
 
 }  // namespace
@@ -103,11 +105,13 @@ struct Edge::Parts {
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
                       *setup.own_scratch);
-    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
+    images.emplace(setup.network.scenario(), setup.placement, setup.host, setup.working_folder,
+                   setup.apps_folder);
+    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch, *images));
     applications.emplace(
-        AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
-                 scratch ? scratch->working_folder() : setup.working_folder, setup.environment,
-                 setup.own_scratch.has_value()},
+        AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, *images,
+                 setup.apps_folder, scratch ? scratch->working_folder() : setup.working_folder,
+                 setup.environment, setup.own_scratch.has_value()},
         *sandbox, stations.by_endpoint());
     std::vector<ApiListener> listeners;
     for (uint32_t station = 0; station < stations.size(); ++station) {
@@ -139,7 +143,8 @@ struct Edge::Parts {
   const Admission admission{setup.network, setup.pool, accounts};
   RouterNames router_names;
   std::optional<Scratch> scratch;
-  // These three are absent on a host with no endpoints.
+  // These four are absent on a host with no endpoints.
+  std::optional<AppImages> images;
   std::unique_ptr<Sandbox> sandbox;
   std::optional<Applications> applications;
   std::optional<EndpointApi> api;
@@ -155,6 +160,14 @@ std::vector<Task*> Edge::tasks() {
   std::vector<Task*> tasks;
   for (EdgeShare& share : parts_->shares) share.add_tasks_to(tasks);
   return tasks;
+}
+
+Cores Edge::receiving_cores() const {
+  if (!parts_->sandbox || !parts_->sandbox->is_steered()) return {};
+  const Cores& theirs = parts_->setup.app_cores;
+  const size_t transmitters =
+      std::min<size_t>(parts_->stations.size(), parts_->shares.size() * Receiver::transmitters(true));
+  return {theirs.begin(), theirs.begin() + static_cast<ptrdiff_t>(std::min(transmitters, theirs.size()))};
 }
 
 void Edge::start(int64_t start_unix_ns) {
@@ -237,6 +250,7 @@ RealHandle Edge::expire(RealHandle packet, RunTime answered) noexcept {
 
 void run_sandbox_if_asked(int argc, char** argv) {
   become_helper_if_asked(argc, argv);
+  become_idle_poller_if_asked(argc, argv);
   become_ring_keeper_if_asked(argc, argv, &EntryLog::prepare_epilogue);
 }
 

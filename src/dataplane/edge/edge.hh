@@ -59,6 +59,8 @@ class Edge final : public EdgePort {
 
   // Some thread must run these from start() on.
   std::vector<Task*> tasks();
+  // Those that its endpoints are steered to, if any.
+  Cores receiving_cores() const;
 
   // Starts each application at its time. `start_unix_ns` is run time 0.
   void start(int64_t start_unix_ns);

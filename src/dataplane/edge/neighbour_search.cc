@@ -72,7 +72,8 @@ void NeighbourSearch::write_rows(Accounts& accounts) {
     const std::optional<IpSummary> ip =
         outcome_ == Detail::kNone ? std::nullopt : summarise(flow.first_packet);
     flow.is_translated =
-        ip && destination_after_nat(sandbox_, station_, *ip, flow.first_packet) != ip->destination;
+        ip && destination_after_nat(sandbox_, station_, *ip, flow.first_packet).value_or(ip->destination) !=
+                  ip->destination;
   }
   for (const Row& row : std::exchange(rows_, {})) {
     const bool has_arrived = outcome_ == Detail::kNone || (row.flow != nullptr && row.flow->is_translated);

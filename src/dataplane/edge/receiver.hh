@@ -56,6 +56,8 @@ class Receiver final : public Task {
   enum class Entrance : uint8_t { kOpen, kClosing, kClosed };
 
   bool is_called(RunTime now) const noexcept override;
+  // Its links' queues fill a cache, and their delays hide a wait.
+  Nanos cost_of_moving() const noexcept override { return std::chrono::microseconds{200}; }
   RunTime turn(RunTime now) override;
 
   bool is_listening(RunTime now) const noexcept;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/prefetch.hh"
 #include "dataplane/packet/real_packet.hh"
 
 namespace skein {
@@ -14,7 +15,7 @@ class ReleaseQueue {
  public:
   // The packet is kept for `hold` past its time, and so are those behind it.
   void push(RealHandle packet, Nanos hold) {
-    Held held{packet->time, hold, std::move(packet)};
+    Held held{packet->time, hold, packet->entry.bytes, std::move(packet)};
     if (line_.empty() || line_.back().due <= held.due) return line_.push_back(std::move(held));
     passing_.push_back(std::move(held));
     std::push_heap(passing_.begin(), passing_.end(), is_later);
@@ -24,11 +25,13 @@ class ReleaseQueue {
   RunTime next_release() const { return ready_.empty() ? next_held() : ready_.front()->time; }
 
   // The first `most` or fewer of those that may be released at `now`. The caller removes what it releases.
+  // They have waited for milliseconds, so this starts to bring them back into the cache.
   std::deque<RealHandle>& ready(RunTime now, size_t most) {
     while (ready_.size() < most && !line_.empty() && next_held() <= now) {
-      ready_.push_back(pop_held());
-      ready_.back()->prefetch_fields();
-      __builtin_prefetch(ready_.back()->payload.data());
+      Held held = pop_held();
+      held.packet->prefetch_fields();
+      prefetch_all(std::span{held.packet->payload.data(), held.bytes});
+      ready_.push_back(std::move(held.packet));
     }
     return ready_;
   }
@@ -37,6 +40,7 @@ class ReleaseQueue {
   struct Held {
     RunTime due{};
     Nanos hold{0};
+    uint16_t bytes = 0;
     RealHandle packet;
   };
 
@@ -49,17 +53,17 @@ class ReleaseQueue {
     return first.due + first.hold;
   }
 
-  RealHandle pop_held() {
-    RealHandle packet;
+  Held pop_held() {
+    Held held;
     if (is_passed()) {
       std::pop_heap(passing_.begin(), passing_.end(), is_later);
-      packet = std::move(passing_.back().packet);
+      held = std::move(passing_.back());
       passing_.pop_back();
     } else {
-      packet = std::move(line_.front().packet);
+      held = std::move(line_.front());
       line_.pop_front();
     }
-    return packet;
+    return held;
   }
 
   std::deque<Held> line_;

@@ -59,14 +59,14 @@ std::string tracked_tuple(const IpSummary& ip, std::string_view payload) {
 }
 
 // It goes to whoever sends the connection's other direction.
-IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
-                           std::string_view payload) {
+std::optional<IpAddress> tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                          std::string_view payload) {
   const nfgenmsg header{family_of(ip), NFNETLINK_V0, 0};
   const std::string body =
       std::string{bytes_of(header)} + raw_netlink::nest(CTA_TUPLE_REPLY, tracked_tuple(ip, payload));
   const std::string answer = sandbox.ask_of_connections(
       station, raw_netlink::request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, 0, body));
-  if (answer.size() < sizeof header) return ip.destination;
+  if (answer.size() < sizeof header) return std::nullopt;
   for (const uint16_t direction : std::array<uint16_t, 2>{CTA_TUPLE_ORIG, CTA_TUPLE_REPLY}) {
     using raw_netlink::find;
     IpAddress sender{ip.source.version};
@@ -111,13 +111,13 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
 }  // namespace
 
 // An ICMP error goes where an answer to the packet that it quotes would.
-IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
-                                std::string_view packet) {
+std::optional<IpAddress> destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                               std::string_view packet) {
   const std::string_view payload = packet.substr(ip.payload_at);
   if (ip.may_be_answered) return tracked_receiver(sandbox, station, ip, payload);
   const std::string_view quote = payload.substr(std::min(payload.size(), kIcmpHeaderBytes));
   std::optional<IpSummary> answer = summarise(quote);
-  if (!is_icmp(ip) || !answer || answer->source != ip.destination) return ip.destination;
+  if (!is_icmp(ip) || !answer || answer->source != ip.destination) return std::nullopt;
   std::swap(answer->source, answer->destination);
   std::swap(answer->src_port, answer->dst_port);
   std::string echo{quote.substr(answer->payload_at, kIcmpHeaderBytes)};
@@ -129,7 +129,7 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
 
 bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& ip, std::string_view packet) {
   return has_socket_at_destination(sandbox, station, ip) ||
-         destination_after_nat(sandbox, station, ip, packet) != ip.destination;
+         destination_after_nat(sandbox, station, ip, packet).value_or(ip.destination) != ip.destination;
 }
 
 std::string flow_of(const IpSummary& ip, std::string_view packet) {

@@ -8,9 +8,9 @@
 // What the kernel of a station with a LAN would do with a packet that is about to arrive.
 namespace skein {
 
-// Its own destination, if it is of no connection that the kernel tracks.
-IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
-                                std::string_view packet);
+// Nothing if it is of no connection that the kernel tracks.
+std::optional<IpAddress> destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                               std::string_view packet);
 
 // Whether the station would not pass on a packet that names a member of its LAN to that one. A socket may
 // wait at that very address, as a transparent proxy's does, or the packet's connection may have been

@@ -4,7 +4,6 @@
 
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/steering.hh"
-#include "base/prefetch.hh"
 
 namespace skein {
 namespace {
@@ -34,8 +33,6 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
   const bool joins = is_on_tick || ready.size() >= kBacklogToJoin;
   while (joins && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
   }
-  // A packet has waited for tens of milliseconds, so its bytes have left the cache.
-  if (run.size() < ready.size()) prefetch_all(std::span{ready[run.size()]->bytes()});
   return run;
 }
 
@@ -89,16 +86,42 @@ RunTime Transmitter::turn(RunTime now) {
   if (setup_.fence.is_closed()) abandon();
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
-  const RunTime end = now + std::max(kLongestTurn, tick_.length());
-  const bool is_time = tick_.first_from(timers_.first().time, phase_) <= now;
-  while (is_time && timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
-    now = setup_.clock.now();
+  if (tick_.first_from(timers_.first().time, phase_) <= now)
+    now = tick_.length() > Nanos{0} ? release_in_rounds(now) : release_in_order(now);
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   if (!setup_.sandbox.is_steered()) record_taken();
   if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
   return std::min({tick_.first_from(timers_.first().time, phase_),
                    with_untaken_.empty() ? kNever : next_look(now),
                    searches_.empty() ? kNever : next_search_look_});
+}
+
+// These two return the time.
+RunTime Transmitter::release_in_order(RunTime now) {
+  const RunTime end = now + std::max(kLongestTurn, tick_.length());
+  while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
+    now = setup_.clock.now();
+  return now;
+}
+
+// A station is not served again for a packet that has fallen due meanwhile, which would then go alone. And it
+// has the same place in each tick, so none of its packets waits for much over one.
+RunTime Transmitter::release_in_rounds(RunTime now) {
+  const RunTime began = now;
+  in_round_.clear();
+  timers_.visit_due(began, [&](size_t place) {
+    in_round_.push_back(place);
+    destinations_[place].queue.ready(began, SegmentRun::kMostSegments);
+  });
+  while (!in_round_.empty() && now < began + tick_.length()) {
+    std::erase_if(in_round_, [&](size_t place) {
+      const bool is_open = release_to(place, now);
+      now = setup_.clock.now();
+      const Destination& destination = destinations_[place];
+      return !is_open || destination.served > now || destination.queue.next_release() > began;
+    });
+  }
+  return now;
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -144,7 +167,9 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   for (const std::shared_ptr<NeighbourSearch>& possible : possible_searches) {
     if (std::ranges::count(searches_, possible) == 0) searches_.push_back(possible);
   }
-  const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
+  // First, so that any error is toward later.
+  const auto system_now = setup_.sandbox.is_steered() ? std::chrono::system_clock::time_point{}
+                                                      : std::chrono::system_clock::now();
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
   destination.served = now;

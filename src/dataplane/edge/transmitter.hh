@@ -75,6 +75,8 @@ class Transmitter final : public Task {
 
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
+  RunTime release_in_order(RunTime now);
+  RunTime release_in_rounds(RunTime now);
   void keep(RealHandle packet);
   void send_answers();
   bool release_to(size_t place, RunTime due_by);
@@ -110,7 +112,7 @@ class Transmitter final : public Task {
   RunTime stalled_until_ = RunTime::min();  // When it last ended a long pause with a packet due.
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
-  std::vector<size_t> with_untaken_;                        // Places in `destinations_`.
+  std::vector<size_t> in_round_, with_untaken_;             // Places in `destinations_`.
   std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
   RunTime next_search_look_ = RunTime::min();
 };

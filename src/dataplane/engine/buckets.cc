@@ -35,12 +35,13 @@ bool has_older_tokens(EpochCursor& cursor, RunTime now, NodeId from, NodeId to, 
 
 }  // namespace
 
-BucketStore::BucketStore(const Network& network, unsigned workers) : loads(workers), watches(workers) {
+BucketStore::BucketStore(const Network& network, unsigned workers, unsigned front_slabs)
+    : loads(workers), watches(workers) {
   for (unsigned worker = 0; worker < workers; ++worker) {
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());
   }
-  if (network.scenario().background.has_lead())
+  for (unsigned slab = 0; slab < front_slabs; ++slab)
     counts.emplace_back(network.routers()).touch(network.routers());
   const uint32_t foreseen = 4 * network.satellites() + 2 * network.link_plan().most_at_once() +
                             2 * network.gateways() * network.scenario().gateway.antennas;
@@ -59,17 +60,17 @@ BucketStore::BucketStore(const Network& network, unsigned workers) : loads(worke
 }
 
 Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, EpochCursor& cursor)
-    : network_(setup.network),
-      host_(setup.host),
+    : setup_(setup),
+      network_(setup.network),
       may_outlive_a_host_(setup.may_outlive_a_host()),
-      runs_all_(setup.is_front),
+      is_front_(setup.is_front),
       worker_(worker),
       sample_weight_(setup.demand.sample_weight()),
       store_(store),
       cursor_(cursor),
       routers_(store.routers[worker].data()),
       refreshed_(network_.routers() / 64 + 1),
-      last_worker_of_(network_.satellites()),
+      last_worker_of_(network_.satellites(), static_cast<uint8_t>(worker)),
       usual_satellite_(Limiter::of(network_.scenario().satellite)),
       has_bursts_(network_.scenario().isl.burst_bytes != 0 ||
                   network_.scenario().gateway.bucket.burst_bytes != 0) {
@@ -77,7 +78,7 @@ Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, 
   coming_.border.reserve(store.most_links);
   coming_.links.reserve(store.most_links);
   coming_.satellites.reserve(network_.satellites());
-  if (runs_all_) coming_.used.resize(refreshed_.size());
+  if (is_front_) coming_.used.resize(refreshed_.size());
 }
 
 void Buckets::adopt(const Epoch& epoch) {
@@ -108,25 +109,24 @@ std::optional<Nanos> Buckets::lookahead_in(const Epoch& next) {
 }
 
 bool Buckets::runs(const Slot& slot, NodeId satellite) const {
-  return runs_all_ ||
-         (slot.worker_of[index_of(satellite)] == worker_ && slot.host_of[index_of(satellite)] == host_);
+  return setup_.workers_in(slot)[index_of(satellite)] == worker_ && setup_.runs(slot, satellite);
 }
 
 // Every worker waits for the last at a slot's start, and a new slot's tables are in no cache. So all but the
 // queues is set up beforehand. Other workers may still be reading those, from the slot before the present
-// one. The front has every link and no such neighbour, so it goes faster and copies the queues too.
+// one. The front has more links, and they never change hands, so it goes faster and copies the queues too.
 bool Buckets::prepare(const Epoch& first) {
-  constexpr size_t kMostLinks = 32, kFrontsSteps = 150;
+  constexpr size_t kMostLinks = 32, kFrontsSteps = 380;
   constexpr uint32_t kMostSatellites = 1024, kMostGateways = 16;
   const Slot& slot = *first.slot;
   ensure(slot.links.size() <= store_.most_links, "a slot has no more links than the scenario allows");
-  const size_t enough =
-      coming_.links.size() + kMostLinks + (runs_all_ ? slot.links.size() / kFrontsSteps : 0);
+  const size_t enough = coming_.links.size() + kMostLinks +
+                        (is_front_ ? slot.links.size() / kFrontsSteps / setup_.threads.slabs() : 0);
   uint32_t& router = coming_.next_router;
   const uint32_t end =
       router < network_.satellites()
           ? std::min(router + kMostSatellites, network_.satellites())
-          : std::min(router + (runs_all_ ? kMostSatellites : kMostGateways), network_.routers());
+          : std::min(router + (is_front_ ? kMostSatellites : kMostGateways), network_.routers());
   for (; router < end && coming_.links.size() < enough; ++router) {
     const bool is_satellite = network_.is_satellite(NodeId{router});
     if (is_satellite && !runs(slot, NodeId{router})) continue;
@@ -147,7 +147,7 @@ void Buckets::prepare_link(const Epoch& first, uint32_t number) {
                                                     : Exit::kAway;
   state.far_end = {exit, link.to};
   coming_.links.push_back(number);
-  if (runs_all_) copy_queue(slot, number);
+  if (is_front_) copy_queue(slot, number);
   const auto relay_ns =
       static_cast<uint32_t>(std::min<int64_t>(network_.scenario().gateway.delay.count(), UINT32_MAX));
   if (exit != Exit::kHome) coming_.border.push_back({number, exit == Exit::kGateway ? relay_ns : 0});
@@ -170,8 +170,10 @@ void Buckets::copy_queues_in_use(const Slot& slot) {
   for (uint32_t word = 0; word < coming_.used.size(); ++word) {
     for (uint64_t bits = std::exchange(coming_.used[word], 0); bits != 0; bits &= bits - 1) {
       const uint32_t router = word * 64 + std::countr_zero(bits);
-      for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link)
-        copy_queue(slot, link);
+      for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link) {
+        if (runs(slot, keeper_of_bucket(network_, NodeId{router}, slot.links[link].to)))
+          copy_queue(slot, link);
+      }
     }
   }
 }
@@ -181,7 +183,7 @@ void Buckets::take_over(const Epoch& first) {
   }
   const Slot& slot = *first.slot;
   links_ = store_.links[slot.number % 2].data();
-  if (runs_all_) {
+  if (is_front_) {
     copy_queues_in_use(slot);
   } else {
     for (const uint32_t number : coming_.links) copy_queue(slot, number);
@@ -197,7 +199,7 @@ void Buckets::take_over(const Epoch& first) {
   }
   for (uint32_t gateway = network_.satellites(); gateway < network_.routers(); ++gateway)
     routers_[gateway].links = links_ + slot.first_link[gateway];
-  if (!runs_all_) last_worker_of_ = slot.worker_of;
+  if (!is_front_) last_worker_of_ = slot.worker_of;
 
   border_.swap(coming_.border);
   coming_.next_router = 0;
@@ -214,7 +216,7 @@ void Buckets::refresh_busy_routers() {
       const NodeId router{word * 64 + std::countr_zero(bits)};
       take_care(router);
       if (routers_[index_of(router)].counts == RouterState::kNeedsCare) continue;
-      if (!runs_all_ && (!network_.is_satellite(router) || runs(*epoch_->slot, router))) {
+      if (!is_front_ && (!network_.is_satellite(router) || runs(*epoch_->slot, router))) {
         refresh(router);
       } else {
         count(index_of(router));
@@ -255,7 +257,8 @@ bool Buckets::is_usual(NodeId satellite) const {
 // Whether this host can live on while a loss cuts that queue. A long one can outlast its satellite's stay.
 bool Buckets::may_outlive_far_host(const Link& link, const Limiter& limiter) const {
   if (!may_outlive_a_host_) return false;
-  return runs_all_ || (network_.is_satellite(link.to) && epoch_->slot->host_of[index_of(link.to)] != host_) ||
+  return is_front_ ||
+         (network_.is_satellite(link.to) && epoch_->slot->host_of[index_of(link.to)] != setup_.host) ||
          limiter.queue + limiter_of(link.from).queue > kSettleAhead;
 }
 
@@ -323,7 +326,22 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump) {
       return send_over(way, from_ticks(leaves));
     }
   }
+  if (state.until >= epoch_->slot->end - Nanos{1}) outlast_slot(link);
   return pass_with_care(way, epoch_->link_limiter(link), enters, lump);
+}
+
+// At a full link, every packet of a slot's last queueful leaves in the next. Those hops are plain too, once
+// that slot is settled and has the link.
+[[gnu::noinline]] void Buckets::outlast_slot(uint32_t link) {
+  const Slot& slot = *epoch_->slot;
+  const Epoch* const first = slot.end < cursor_.settled_until() ? cursor_.try_at(slot.end) : nullptr;
+  if (first == nullptr || first->slot->version.number != slot.version.number) return;
+  const Link& ends = slot.links[link];
+  if (first->slot->find_link(ends.from, ends.to) == kNoSuchLink) return;
+  const RunTime last = std::min({cursor_.sure_until(*first->slot), cut_by_order_, cut_by_loss_}) - Nanos{1};
+  const Limiter limiter = epoch_->link_limiter(link);
+  if (!LinkOutlook{cursor_, ends.from, ends.to, epoch_->start, limiter}.is_cut(slot.end, last))
+    links_[link].until = std::min<TickTime>(limiter.until, last);
 }
 
 Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, Lump lump) {
@@ -372,12 +390,14 @@ Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
   const RunTime before = way.queue.last_arrival, arrival = way.queue.book_arrival(leaves + way.delay);
   const bool is_lost =
       way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss);
-  return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss} : Booking{Fate::kDelivered, arrival},
+  return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss}
+                  : Booking{Fate::kDelivered, arrival, Detail::kNone},
           false,
           leaves,
           way.delay,
           way.by_event,
-          before};
+          before,
+          kNever};
 }
 
 void Buckets::count(uint32_t router) {
@@ -407,11 +427,12 @@ void Buckets::count_lately_used() {
   }
 }
 
-void Buckets::show_busy_after(TickTime time,
+void Buckets::show_busy_after(TickTime time, std::span<const uint64_t> only,
                               const std::function<void(NodeId, uint32_t, TickTime)>& look) const {
   const Slot& slot = *epoch_->slot;
   for (uint32_t word = 0; word < refreshed_.size(); ++word) {
-    for (uint64_t bits = refreshed_[word]; bits != 0; bits &= bits - 1) {
+    for (uint64_t bits = refreshed_[word] & (only.empty() ? UINT64_MAX : only[word]); bits != 0;
+         bits &= bits - 1) {
       const uint32_t number = word * 64 + std::countr_zero(bits);
       const NodeId router{number};
       const bool is_satellite = network_.is_satellite(router);

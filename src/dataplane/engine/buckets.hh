@@ -84,7 +84,7 @@ struct alignas(64) LinkState {
   LinkQueue queue;
   double ticks_per_byte = 0;
   Ticks longest_wait{0};          // Of a plain hop.
-  TickTime until = kNoPlainHops;  // Of its limiter, or before the slot's end, where the link itself may end.
+  TickTime until = kNoPlainHops;  // Of its limiter, or before the link itself may end.
   FarEnd far_end;
   Ticks burst{0};
   Ticks longest_pass = kAnyWait;
@@ -100,11 +100,11 @@ inline NodeId keeper_of_bucket(const Network& network, NodeId from, NodeId to) {
 // bucket, its links and the gateway uplinks that reach it. They change hands only between slots, when every
 // worker has finished the old slot and none has run the new.
 struct BucketStore {
-  BucketStore(const Network& network, unsigned workers);
+  BucketStore(const Network& network, unsigned workers, unsigned front_slabs = 0);
 
   // Each worker has a state for every router, and copies a satellite's queue when it takes it over.
   std::vector<HugeArray<RouterState>> routers;
-  std::vector<HugeArray<RouterCounts>> counts;  // With a lead, one more has the front's real packets.
+  std::vector<HugeArray<RouterCounts>> counts;  // Then, for each of the front's slabs, its real packets.
   // Links are numbered afresh in each slot, so even and odd slots have an array each.
   std::array<HugeArray<LinkState>, 2> links;
   uint32_t most_links = 0;
@@ -176,8 +176,16 @@ class Buckets {
   RouterCounts& counts_of(NodeId router) { return store_.counts[worker_][index_of(router)]; }
 
   // Gives `look` each of its buckets that has had a packet in this epoch, or in the last, and is busy after
-  // `time`: its router, its link or else kNoSuchLink, and until when.
-  void show_busy_after(TickTime time, const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
+  // `time`: its router, its link or else kNoSuchLink, and until when. Unless it is empty, `only` has a
+  // bit for each router to look at.
+  void show_busy_after(TickTime time, std::span<const uint64_t> only,
+                       const std::function<void(NodeId, uint32_t, TickTime)>& look) const;
+
+  // When a packet that reaches the router then comes to its link, as far as the router's bucket tells.
+  TickTime start_of_links(NodeId router, TickTime now) const {
+    const TickTime busy_until = routers_[index_of(router)].busy_until;
+    return busy_until == kBarred ? now : std::max(now, busy_until);
+  }
 
   double sample_weight() const { return sample_weight_; }
   // The most that a router's counts have room for.
@@ -212,6 +220,7 @@ class Buckets {
   void refresh_busy_routers();
   void refresh(NodeId router);
   bool may_outlive_far_host(const Link& link, const Limiter& limiter) const;
+  void outlast_slot(uint32_t link);
   Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump);
   Outcome send_over(const Way& way, RunTime leaves) const;
   bool is_usual(NodeId satellite) const;
@@ -232,9 +241,9 @@ class Buckets {
 
   static Nanos least_delay(std::span<const BorderLink> border, const Epoch& epoch);
 
+  const EngineSetup& setup_;
   const Network& network_;
-  HostId host_;
-  bool may_outlive_a_host_, runs_all_;
+  bool may_outlive_a_host_, is_front_;
   unsigned worker_;
   double sample_weight_;
   size_t most_hops_ = RouterState::kMostPackets / static_cast<size_t>(std::ceil(sample_weight_));

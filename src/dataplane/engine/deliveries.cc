@@ -2,6 +2,8 @@
 // vector code, so that the digest is written once.
 #include "dataplane/engine/deliveries.hh"
 
+#include "dataplane/engine/demand_meter.hh"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dataplane/engine/deliveries.cc"
 #include <hwy/foreach_target.h>
@@ -36,6 +38,15 @@ HWY_FLATTEN void deliver_all(std::span<Packet> due, RunTime window_start, const 
     }
     for (size_t at = 0; slack > Nanos{0} && at < packets.size(); ++at)
       delay_ns -= static_cast<uint64_t>(slack.count()) * std::bit_cast<Identity>(identities[at]).parkings();
+    if (fates.is_of_sample()) {
+      constexpr auto kUnit = static_cast<uint64_t>(Totals::kDelayUnit.count());
+      uint64_t squares = 0;
+      for (size_t at = 0; at < packets.size(); ++at) {
+        const uint64_t units = (to_ns(window_start) + offsets_ns[at] - identities[at][0]) / kUnit + 1;
+        squares += units * units;
+      }
+      fates.totals.synthetic_delay_squares += squares;
+    }
     fates.deliver(packets, {hops, delay_ns, digest});
   }
 }
@@ -57,6 +68,7 @@ Deliveries::Deliveries(Pools& pools, Fates& fates, Nanos slack)
 void Deliveries::run(LatenessMeter& lateness) {
   const RunTime start = wheel_.now();
   wheel_.turn([&](std::span<Packet> due) {
+    if (fates_.demands != nullptr) fates_.demands->deliver(due, start, buffers_);
     HWY_DYNAMIC_DISPATCH(deliver_all)(due, start, &buffers_[0], slack_, fates_, lateness);
   });
 }

@@ -27,14 +27,13 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealE
       slack_(setup.network.scenario().background.slack),
       waiting_(pools.expected_per_worker / 8),
       held_(setup.network, setup.network.has_outages() ? pools.expected_per_worker / 4 : 0),
-      held_parked_(setup.network, 0),
-      all_own_(setup.is_front ? setup.network.satellites() : 0) {}
+      held_parked_(setup.network, 0) {}
 
 // `owner` gives the satellite whose worker runs a packet's next router, or kNoNode.
 template <typename Owner>
 void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner) {
   const HostId* const host_of = slot.host_of.data();
-  const uint8_t* const worker_of = (setup_.is_front ? all_own_ : slot.worker_of).data();
+  const uint8_t* const worker_of = setup_.workers_in(slot).data();
   const HostId host = setup_.host;
   const unsigned own_worker = worker_;
   const bool is_only_host = setup_.placement.hosts == 1 || setup_.is_front;
@@ -179,28 +178,29 @@ void Dispatcher::route_waiting(const Slot& present, FarPackets<Far>& held) {
 // One that is parked into another slot is routed afresh there, and is not parked again whichever host that
 // gives. It was not in flight as that slot started, so in_flight = drop spares it.
 void Dispatcher::park_leaving(const Slot& present) {
-  size_t kept = 0;
+  uint64_t displaced = 0;
   for (Leaving& one : leaving_) {
+    // A write to the buffer would have to take its cache line from other cores.
+    Identity identity = buffers_[one.packet.buffer()];
+    identity.note_parking();
+    displaced += displacement_.is_displaced(identity, one.time, *one.slot) ? 1 : 0;
     one.time += slack_;
-    buffers_[one.packet.buffer()].note_parking();
     if (one.time < present_until_) [[likely]] {
-      if (Leaving& place = leaving_[kept++]; &place != &one) place = std::move(one);
+      hand_over(one, identity);
     } else {
+      buffers_[one.packet.buffer()] = identity;
       add(std::move(one.packet), one.time, nullptr);
     }
   }
-  leaving_.keep_first(kept);
+  fates_.totals.synthetic_displaced += displaced;
+  leaving_.clear();
   route_waiting(present, held_parked_);
 }
 
 void Dispatcher::dispatch(const Slot& present) {
   route_waiting(present, held_);
   if (slack_ > Nanos{0}) park_leaving(present);
-  for (Leaving& one : leaving_) {
-    const uint32_t entry_point =
-        entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
-    fates_.hand_to_host(std::move(one.packet), one.time, entry_point, one.host, post_.to_host(one.host));
-  }
+  for (Leaving& one : leaving_) hand_over(one, buffers_[one.packet.buffer()]);
   leaving_.clear();
 }
 

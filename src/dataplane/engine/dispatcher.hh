@@ -6,6 +6,7 @@
 
 #include "base/batch.hh"
 #include "dataplane/engine/census.hh"
+#include "dataplane/engine/displacement.hh"
 #include "dataplane/engine/far_packets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
@@ -30,7 +31,7 @@ class Dispatcher {
     if (now + kSettleAhead + slack_ >= in_sight_until_) [[unlikely]]
       extend_sight(now);
     present_until_ = std::min(in_sight_until_, present.actual_end());
-    const bool is_near = now + kPrepareAhead >= present_until_ && present_until_ < in_sight_until_;
+    const bool is_near = now + prepare_ahead_ >= present_until_ && present_until_ < in_sight_until_;
     coming_ = is_near ? &cursor_.at(present_until_) : nullptr;
   }
   // The next slot's first epoch, once that is near.
@@ -88,8 +89,6 @@ class Dispatcher {
   unsigned worker() const { return worker_; }
 
  private:
-  static constexpr Nanos kPrepareAhead = std::chrono::milliseconds{20};
-
   struct Waiting {
     Packet packet;
     RunTime time{};
@@ -125,6 +124,13 @@ class Dispatcher {
   void route_waiting(const Slot& present, FarPackets<Far>& held);
   void park_leaving(const Slot& present);
 
+  [[gnu::always_inline]] void hand_over(Leaving& one, const Identity& identity) {
+    const uint32_t entry_point =
+        entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
+    fates_.hand_to_host(std::move(one.packet), identity, one.time, entry_point, one.host,
+                        post_.to_host(one.host));
+  }
+
   // For a synthetic packet.
   [[gnu::always_inline]] void send_to_host(Packet packet, RunTime time, const Slot& slot, HostId host) {
     __builtin_prefetch(&buffers_[packet.buffer()]);
@@ -137,16 +143,14 @@ class Dispatcher {
 
   // False, leaving the packet alone, if it stays with this worker.
   [[gnu::always_inline]] bool send_away(Packet& packet, RunTime time, const Slot& slot) {
-    if (setup_.is_front) [[unlikely]]
-      return false;
     const Course course = packet.course;
     // A packet with no way on uses no bucket, so any worker can end it.
     const NodeId satellite = owner_of(setup_.network, slot, course.node(), course.column(), keys_.of(packet));
     if (satellite == kNoNode || course.column() == RouteTable::kUnreachable) [[unlikely]]
       return false;
 
-    const HostId host = slot.host_of[index_of(satellite)];
-    if (host != setup_.host) {
+    if (!setup_.runs(slot, satellite)) {
+      const HostId host = slot.host_of[index_of(satellite)];
       if (packet.is_real()) {
         real_exits_.send_to_host(real_exits_.unwrap(std::move(packet), time), host, Bound::kForRouter);
       } else {
@@ -154,7 +158,7 @@ class Dispatcher {
       }
       return true;
     }
-    const unsigned worker = slot.worker_of[index_of(satellite)];
+    const unsigned worker = setup_.workers_in(slot)[index_of(satellite)];
     if (worker == worker_) return false;
     TimedPacket& timed = post_.to_worker(worker).append(time);
     timed.packet = std::move(packet);
@@ -173,13 +177,15 @@ class Dispatcher {
   Fates& fates_;
   Post& post_;
   Nanos slack_;
+  // A slab of the front has many more links to set up, and must keep time meanwhile.
+  const Nanos prepare_ahead_ = setup_.is_front ? kSettleAhead : std::chrono::milliseconds{20};
+  Displacement displacement_{setup_.network.scenario(), setup_.demand};
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
   EpochId epoch_{};
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
   FarPackets<Far> held_, held_parked_;
-  const std::vector<uint8_t> all_own_;  // In the front, this takes the place of Slot::worker_of.
 };
 
 }  // namespace skein

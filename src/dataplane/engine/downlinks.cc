@@ -3,6 +3,7 @@
 #include "dataplane/engine/plain_downlinks.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 #include "model/link/least_delay.hh"
+#include "model/topology/cells.hh"
 
 namespace skein {
 
@@ -116,6 +117,7 @@ bool Downlinks::has_left(const Slot& slot, const Packet& packet, RunTime enters)
   if (packet.course.hops() >= kMaxHops - 1 || link.is_cut(slot.end, enters)) return false;
   const uint32_t terminal = network_.terminal_of(packet.to());
   if (terminal < network_.endpoints()) return false;  // Load along a pair's path ends beside its endpoint.
+  if (cell_of(network_, packet.to())) return false;   // A cell's queue stays with its keeper.
   for (RunTime time = enters - handoff_time_; time >= slot.end;) {
     const Slot& later = *cursor_.links_at(time).slot;
     if (later.satellite_of[terminal] != packet.course.node()) return true;

@@ -28,15 +28,24 @@ class DueList {
   size_t newborn() const { return newborn_; }
 
  private:
+  // `key` has as much of its place in the order as fits.
+  struct Keyed {
+    uint64_t key = 0;
+    Packet packet;
+  };
+
   // The order between two packets that reach one router at the same time.
   bool goes_first(const Packet& a, const Packet& b) const;
   void sort_bin(uint32_t bin);
+  void sort_few(std::span<Packet> packets) const;
+  void sort_many(std::span<Packet> packets);
 
   Pools& pools_;
   std::vector<std::span<Packet>> spans_;
   std::vector<Packet> packets_;
   std::vector<uint32_t> bin_ends_;
   Batch<uint32_t> unsettled_{1024};
+  std::vector<Keyed> keyed_, rekeyed_;
   size_t size_ = 0, newborn_ = 0;
 };
 

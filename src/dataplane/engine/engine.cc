@@ -7,6 +7,7 @@
 #include "base/session_priority.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/engine/birth_drawer.hh"
+#include "dataplane/engine/demand_meter.hh"
 #include "dataplane/engine/front.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/wait_meter.hh"
@@ -15,6 +16,7 @@
 #include "dataplane/front/feed_port.hh"
 #include "dataplane/peers/border.hh"
 #include "dataplane/scheduler/scheduler.hh"
+#include "model/placement/whole_chooser.hh"
 
 namespace skein {
 
@@ -75,15 +77,19 @@ struct Engine::Parts {
                   .spare_cores = spare_cores(given),
                   .keeps_time = !given.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
+                  .shares_cores = (setup.threads.keeps_time && setup.threads.own_cores.empty()) ||
+                                  setup.threads.uses_builders_core,
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .moves = setup.placement.moves,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
+                  .choose_whole_flows = chooser_of_whole_flows(setup.network, setup.demand),
                   .route_share = slabs.route_share(),
                   .held_from = setup.held_from}),
         pools(setup),
         births(setup.network, setup.demand, local_share()),
         downlinks(setup.network, Direction::kDown, setup.placement.hosts),
-        buckets(setup.network, setup.threads.slabs()),
+        buckets(setup.network, setup.threads.slabs(),
+                setup.network.scenario().background.has_lead() ? given.threads.of_front().slabs() : 0),
         managed_queues(setup.network.satellites()),
         transit(setup.placement.hosts),
         handoffs(transit, setup.host, setup.threads.slabs()),
@@ -94,7 +100,7 @@ struct Engine::Parts {
         watermarks(setup.threads.slabs(), setup.placement.hosts),
         mover({setup, pools, buckets, managed_queues, downlinks, transit, exchange, real_exits, border}),
         uplink_mover(setup, exchange, watermarks, transit) {
-    if (setup.threads.hurries) priority.emplace();
+    if (given.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
     if (!setup.demand.connections().empty())
@@ -105,6 +111,10 @@ struct Engine::Parts {
                                 handoffs,       mover,    uplink_mover, lull,   users.get(), lead.get()};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
+    if (setup.network.scenario().record_demands)
+      demands.emplace(setup.network, setup.demand, setup.threads.slabs());
+    for (unsigned number = 0; demands && number < workers.size(); ++number)
+      workers[number]->count_demands_by(demand_meters.emplace_back(*demands, number));
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       scheduler.emplace_back(*this, number);
     if (lead && setup.has_front()) front = std::make_unique<Front>(given, shared);
@@ -122,6 +132,7 @@ struct Engine::Parts {
 
   void launch_workers(std::vector<Task*> more) {
     workers_tasks = std::move(more);
+    if (front) workers_tasks.push_back(&front->pairs);
     if (workers_meter) workers_tasks.push_back(&*workers_meter);
     launch(setup.threads,
            [this](unsigned number) { scheduler[number].scheduler.run(workers_tasks, finishing); });
@@ -171,7 +182,11 @@ struct Engine::Parts {
     census.reconcile(pools);
     if (!front) return;
     Census in_front;
-    front->worker.add_to(in_front);
+    for (unsigned number = 0; number < front->workers.size(); ++number) {
+      front->workers[number].add_to(in_front);
+      front->exchange.queues_of(number).from_workers.show_all(
+          [&](const TimedPacket& one) { in_front.add(one.packet); });
+    }
     in_front.reconcile(front->pools);
   }
 
@@ -207,6 +222,8 @@ struct Engine::Parts {
   std::optional<SessionPriority> priority;
   std::optional<Border> border;
   std::unique_ptr<UserStore> users;
+  std::optional<DemandStore> demands;
+  std::deque<DemandMeter> demand_meters;
   std::unique_ptr<Lead> lead;
   std::unique_ptr<Front> front;
   std::optional<FeedPort> feed_port;
@@ -262,7 +279,7 @@ void Engine::run_ahead(std::vector<Task*> network) {
 bool Engine::is_ahead() const {
   const Feed& feed = parts_->lead->feed;
   const Nanos margin = Feed::kPageSpan + (parts_->feed_port ? 2 * parts_->feed_port->step() : Nanos{0});
-  return feed.written_until() + margin > feed.horizon() ||
+  return feed.written_until() + parts_->lead->open_for + margin > feed.horizon() ||
          std::ranges::any_of(parts_->worker_tasks, &Task::is_broken);
 }
 
@@ -303,7 +320,7 @@ void Engine::finish() {
   parts_->finishing = true;
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
-  if (parts_->front) parts_->front->worker.finish();
+  if (parts_->front) std::ranges::for_each(parts_->front->workers, &Worker::finish);
   parts_->wait_meter().finish();
   if (kIsChecked) parts_->audit_packets();
 }
@@ -363,6 +380,11 @@ std::vector<LinkLoads> Engine::take_loads() { return parts_->buckets.loads.take(
 std::vector<Waits> Engine::take_waits() {
   if (parts_->front && parts_->workers_meter) parts_->workers_meter->take();
   return parts_->wait_meter().take();
+}
+
+std::vector<DemandTally> Engine::take_demands() {
+  for (DemandMeter& meter : parts_->demand_meters) meter.finish();
+  return parts_->demands.value().take();
 }
 
 Effort Engine::take_effort() {

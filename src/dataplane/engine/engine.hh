@@ -74,6 +74,8 @@ class Engine {
   // Its buckets' loads in the oldest period that it has finished and not yet given, in pieces. Empty if there
   // is none.
   std::vector<LinkLoads> take_loads();
+  // With record.demands, a tally for each. Call it once, after finish().
+  std::vector<DemandTally> take_demands();
   // What it has done up to this moment.
   Effort take_effort();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().

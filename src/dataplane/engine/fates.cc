@@ -1,5 +1,7 @@
 #include "dataplane/engine/fates.hh"
 
+#include "dataplane/engine/demand_meter.hh"
+
 namespace skein {
 
 void Fates::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
@@ -17,6 +19,8 @@ void Fates::drop_on_ground(Packet packet, RunTime time, Fate fate) {
   count_end(pool_[packet.buffer()], fate, time, packet.course.hops());
   buffers_.give_back(std::move(packet));
 }
+
+void Fates::count_in_demand(const Identity& identity, Fate fate) const { demands->drop(identity, fate); }
 
 const Totals& Fates::count_in_flight() {
   totals.in_flight = buffers_.held() - entries_ + (has_more_to_record || awaits_births ? 1 : 0);

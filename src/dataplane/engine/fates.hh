@@ -13,6 +13,8 @@
 
 namespace skein {
 
+class DemandMeter;
+
 // One synthetic packet's term in the digest. Terms are summed, so order does not matter.
 inline uint64_t digest_term(uint64_t flow, int64_t born_ns, Fate fate, int64_t end_ns) {
   return key_of(flow, born_ns, end_ns * 4 + static_cast<int64_t>(fate));
@@ -31,7 +33,7 @@ class Fates {
   // Empty if the pool has run out; the packet has then been counted as dropped.
   [[gnu::always_inline]] std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes,
                                                      Course course) {
-    if (demand_.has_whole_beside_sample() && !demand_.is_sampled(identity.flow)) [[unlikely]]
+    if (demand_.has_whole_beside_sample() && !demand_.is_lump(identity)) [[unlikely]]
       course.mark_oversize();
     if (buffers_.make_ready()) [[likely]] {
       BufferCache::Run buffers{buffers_};
@@ -63,7 +65,7 @@ class Fates {
       return weight == 1 || packet.is_real() || packet.course.is_oversize() ? bytes
                                                                             : Lump{bytes, weight, time};
     const Identity& identity = pool_[packet.buffer()];
-    return {demand_.packet_bytes(identity), demand_.is_sampled(identity.flow) ? weight : 1, time};
+    return {demand_.packet_bytes(identity), demand_.is_lump(identity) ? weight : 1, time};
   }
   uint32_t bytes_of(const Packet& packet) const { return lump_of(packet, {}).bytes; }
   uint32_t own_bytes_of(const Packet& packet) const {
@@ -71,6 +73,7 @@ class Fates {
     return lump.bytes - lump.others_bytes;
   }
 
+  bool is_of_sample() const { return demand_.sample_weight() != 1; }
   // What some delivered packets add to the totals.
   struct Delivered {
     uint64_t hops = 0, delay_ns = 0, digest = 0;
@@ -99,13 +102,19 @@ class Fates {
                                   : counts.host_lost);
     totals.synthetic_hops += hops;
     totals.synthetic_digest += digest_term(identity, fate, time);
+    if (demands != nullptr) [[unlikely]]
+      count_in_demand(identity, fate);
   }
 
-  [[gnu::always_inline]] void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host,
-                                           HostOutbox& outbox) {
+  void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host, HostOutbox& outbox) {
+    const Identity& identity = pool_[packet.buffer()];
+    hand_to_host(std::move(packet), identity, time, entry_point, host, outbox);
+  }
+  // With an identity that is newer than its buffer's.
+  [[gnu::always_inline]] void hand_to_host(Packet&& packet, const Identity& identity, RunTime time,
+                                           uint32_t entry_point, HostId host, HostOutbox& outbox) {
     if (exchange_.is_lost(host)) [[unlikely]]
       return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
-    const Identity& identity = pool_[packet.buffer()];
     outbox.add(time, identity.born, identity.flow, entry_point, static_cast<uint8_t>(packet.course.hops()),
                identity.word);
     ++totals.synthetic_sent[index_of(host)];
@@ -116,12 +125,15 @@ class Fates {
   const Totals& count_in_flight();
 
   Totals totals;
+  DemandMeter* demands = nullptr;  // Only with record.demands.
   // The last rows that a cell will record count as in flight.
   bool has_more_to_record = false;
   // So do the births that are set aside on its shelves.
   bool awaits_births = false;
 
  private:
+  void count_in_demand(const Identity& identity, Fate fate) const;
+
   const Demand& demand_;
   BufferPool& pool_;
   const Exchange& exchange_;

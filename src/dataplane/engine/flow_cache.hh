@@ -50,7 +50,7 @@ class FlowCache {
  private:
   // A few times as many as are sending at once.
   static size_t size_for(const EngineSetup& setup) {
-    constexpr double kRecentS = 0.015, kFewest = 64, kMost = 1 << 18;
+    constexpr double kRecentS = 0.06, kFewest = 64, kMost = 1 << 18;
     const double recent =
         setup.placement.hosts == 1
             ? 0

@@ -15,8 +15,8 @@ DropRule why_refused(TickTime busy_until, TickTime arrival) {
 }
 
 // With what it has `waited` in a managed queue.
-Ticks wait_behind(TickTime busy_until, TickTime arrival, std::optional<Nanos> waited) {
-  return std::max(busy_until - arrival, Ticks{0}) + waited.value_or(Nanos{0});
+Ticks wait_behind(TickTime busy_until, TickTime arrival, Nanos waited) {
+  return std::max(busy_until - arrival, Ticks{0}) + waited;
 }
 
 LumpNoise::Arrival arrival_of(Lump lump, TickTime time, TickTime busy_before, TickTime busy_after,
@@ -57,7 +57,7 @@ void Forwarder::adopt(const Epoch& epoch) {
   }
   if (lumps_) {
     lumps_->adopt(epoch);
-    plain_hops_.show_lumps_to(*lumps_);
+    plain_hops_.show_lumps_to(*lumps_, my_.setup.demand.has_whole_entries());
   }
   if (my_.desk == nullptr) downlinks_.adopt(epoch);
   plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
@@ -76,7 +76,9 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
+  if (slot_->whole_flows) due = thinner_.thin(due, window_start, *slot_->whole_flows, PlainHops::kOverrun);
   if (my_.tap != nullptr) my_.tap->copy(due, window_start);
+  if (my_.desk != nullptr && routers != Routers::kSatellites) my_.desk->open_gateways_window(window_start);
   if (my_.desk != nullptr) my_.desk->limit_lifted_copies(due, window_start);
   my_.desk != nullptr ? my_.desk->fetch_for_real_hops(due, keys_) : fetch_real_packets(due);
   unsure_.look_ahead(window_start);
@@ -92,9 +94,14 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
   }
   unsure_.let_go([this](TimedHop hop) { cross(std::move(hop)); });
   send_leavers(window_start);
+  for (Landed& one : landed_) my_.real_exits.hand_to_edge(std::move(one.packet), one.reached, one.enters);
+  landed_.clear();
   if (meter_ && window_start + kWindow == epoch_->end && routers != Routers::kGateways)
     meter_->finish(*epoch_);
-  if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
+  // Until then another of the front's slabs may still be reading the queues that this would write over.
+  if (const Epoch* const coming = my_.dispatcher.coming();
+      coming != nullptr && (my_.desk == nullptr || window_start >= slot_->start + kMostIntoNextEpoch))
+    my_.buckets.prepare(*coming);
 }
 
 [[gnu::always_inline]] inline void Forwarder::end_at_gateway(Packet packet, RunTime arrival) {
@@ -153,6 +160,14 @@ void Forwarder::send_leavers(RunTime window_start) {
   leavers_.spent.clear();
 }
 
+void Forwarder::land(Packet packet, RunTime reached, RunTime enters) {
+  my_.pools.real[packet.buffer()].prefetch_fields();
+  Landed& one = landed_.append();
+  one.packet = std::move(packet);
+  one.reached = reached;
+  one.enters = enters;
+}
+
 void Forwarder::drop_refused() {
   constexpr size_t kAhead = 16;
   const std::span<TimedPacket> refused = leavers_.refused;
@@ -171,16 +186,19 @@ void Forwarder::drop_refused() {
 }
 
 // Its steps hand large records on, so it gains by having them inline. The rare ones are marked as not.
-[[gnu::flatten]] std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
+[[gnu::flatten]] RunTime Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
-  if (RealPacket* const real = in_front(packet)) my_.desk->before_router(*real, packet.course, reached);
-  if (ends_here(packet, reached)) return std::nullopt;
+  RealPacket* const real = in_front(packet);
+  if (real != nullptr && packet.course.hops() <= 1) my_.desk->note_entry(*real, reached);
+  // Any slab may have a packet that ends here, so that must leave no trace in a bucket.
+  if (ends_here(packet, reached)) return kNever;
+  if (real != nullptr) my_.desk->before_router(node, reached);
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
     return pass_router(packet, reached, std::nullopt);
   queues_.take(std::move(packet), node, reached, reached);
-  return std::nullopt;
+  return kNever;
 }
 
 bool Forwarder::ends_here(Packet& packet, RunTime reached) {
@@ -200,7 +218,7 @@ bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   return true;
 }
 
-std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
+RunTime Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
   const NodeId node = packet.course.node();
   const uint8_t port = port_for(packet);
   const Lump lump = my_.fates.lump_of(packet, reached);
@@ -215,7 +233,7 @@ std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, s
                                  my_.buckets.limiter_between(node, node)));
   }
   if (RealPacket* const real = enters ? in_front(packet) : nullptr)
-    my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited));
+    my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited.value_or(Nanos{0})));
   if (!enters) {
     overflow(std::move(packet), reached, node, why_refused(busy_until, reached));
   } else if (const std::optional<RunTime> down = time_of_down(node, reached, from_ticks(*enters))) {
@@ -223,24 +241,24 @@ std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, s
     drop(std::move(packet), lost_at, Fate::kNoLink, Detail::kNoRoute);
   } else if (port == RouteTable::kHere) {
     if (!packet.is_real()) return from_ticks(*enters);
-    my_.real_exits.hand_to_edge(std::move(packet), reached, from_ticks(*enters));
+    land(std::move(packet), reached, from_ticks(*enters));
   } else if (my_.buckets.link(link).lets_pass(*enters)) {
-    take_link(std::move(packet), link, reached, *enters, waited ? std::optional{Nanos{0}} : std::nullopt);
+    take_link(std::move(packet), link, reached, *enters, Nanos{0}, waited.has_value());
   } else {
     queues_.take(std::move(packet), slot_->links[link].to, reached, *enters);
   }
-  return std::nullopt;
+  return kNever;
 }
 
 void Forwarder::into_router(Packet packet, RunTime now, Nanos waited) {
   if (ends_here(packet, now)) return;
   packet.course.set_offset_ns(static_cast<uint32_t>((now.time_since_epoch() % kWindow).count()));
-  if (const std::optional<RunTime> enters = pass_router(packet, now, waited))
-    going_down_.push_back({std::move(packet), *enters});
+  if (const RunTime enters = pass_router(packet, now, waited); enters != kNever)
+    going_down_.push_back({std::move(packet), enters});
 }
 
 void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) {
-  take_link(std::move(packet), link, reached, now, waited);
+  take_link(std::move(packet), link, reached, now, waited, true);
 }
 
 void Forwarder::into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
@@ -263,9 +281,9 @@ void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_t
   overflow(std::move(packet), now, bucket_to, rule);
 }
 
-void Forwarder::count_return(const Packet& packet, RunTime reached) {
+void Forwarder::count_return(const Packet& packet, NodeId to, RunTime reached) {
   counts_for(packet, packet.course.node()).count_return(my_.fates.lump_of(packet, reached));
-  if (my_.tap != nullptr) my_.tap->note_return(packet);
+  if (my_.tap != nullptr) my_.tap->note_return(packet, to);
 }
 
 void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {
@@ -282,32 +300,42 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
   return down ? down : lost;
 }
 
-void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
-                          std::optional<Nanos> waited) {
+void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, Nanos waited,
+                          bool was_queued) {
   const Lump lump = my_.fates.lump_of(packet, reached);
   if (in_front(packet) != nullptr) my_.desk->before_link(link, enters);
   const TickTime busy_until = my_.buckets.link_busy_until(link);
-  const Buckets::Outcome booking =
-      watch_ ? watch_->pass_link(link, reached, enters, lump, entry_of(packet), waited.value_or(Nanos{0}))
-             : my_.buckets.pass_link(link, enters, lump);
+  const Entry* const entry = entry_of(packet);
+  // The outcome is made in place. A copy of what has just been written would wait for those stores.
+  TimedHop hop{std::move(packet),
+               slot_->links[link].to,
+               epoch_->id,
+               reached,
+               from_ticks(enters),
+               watch_ ? watch_->pass_link(link, reached, enters, lump, entry, waited)
+                      : my_.buckets.pass_link(link, enters, lump),
+               std::nullopt,
+               false,
+               Detail::kNone};
+  const Buckets::Outcome& booking = hop.booking;
   if (lumps_) {
     lumps_->at_link(
-        packet, link,
+        hop.packet, link,
         arrival_of(lump, enters, busy_until, my_.buckets.link_busy_until(link), epoch_->link_limiter(link)));
   }
-  TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
   if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(busy_until, enters));
   if (RealPacket* const real = in_front(hop.packet))
     my_.desk->after_link(*real, link, enters, wait_behind(busy_until, enters, waited));
   if (meter_ && !booking.stays) meter_->links()[link].pass(lump);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // One that stays is released here twice for one hop, or for none if it was born here.
-  if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(hop.packet, reached);
+  if (booking.stays && hop.packet.course.hops() != 0 && !was_queued)
+    my_.lateness.leave_out(hop.packet, reached);
   hold_or_cross(std::move(hop));
 }
 
 // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
-void Forwarder::turn_away(TimedHop hop, DropRule rule) {
+void Forwarder::turn_away(TimedHop&& hop, DropRule rule) {
   const RunTime refused_at = hop.packet.is_real() ? hop.enters : hop.reached;
   overflow(std::move(hop.packet), refused_at, hop.to, rule);
 }
@@ -335,7 +363,7 @@ bool Forwarder::is_unsure(const TimedHop& hop) const {
 }
 
 // A synthetic packet that is lost anyway has the same end if it is cut sooner.
-void Forwarder::hold_or_cross(TimedHop hop) {
+void Forwarder::hold_or_cross(TimedHop&& hop) {
   const bool goes_on = hop.booking.fate == Fate::kDelivered;
   if (goes_on && !hop.booking.stays) look_past_link(hop);
   if (!is_unsure(hop)) return cross(std::move(hop));
@@ -355,7 +383,7 @@ void Forwarder::hold_or_cross(TimedHop hop) {
   drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }
 
-void Forwarder::cross(TimedHop hop) {
+void Forwarder::cross(TimedHop&& hop) {
   Packet& packet = hop.packet;
   const NodeId to = hop.to;
   const RunTime arrival = hop.booking.arrival;
@@ -368,7 +396,7 @@ void Forwarder::cross(TimedHop hop) {
                   : my_.dispatcher.send(std::move(packet), time, *slot_);
   };
   if (hop.booking.stays) {
-    count_return(packet, hop.reached);
+    count_return(packet, to, hop.reached);
     if (hop.booking.missed_turn == kNever) return send_on(arrival);
     const RunTime again = time_to_pass_on(my_.setup.network, *my_.cursor.at(arrival).slot,
                                           packet.course.node(), to, hop.booking.missed_turn);
@@ -383,7 +411,7 @@ void Forwarder::cross(TimedHop hop) {
 
   // No bucket stands between a gateway and its server, so the edge can have the packet a whole link early.
   counts_for(packet, to).count_one(my_.fates.bytes_of(packet));
-  my_.real_exits.hand_to_edge(std::move(packet), arrival, arrival);
+  land(std::move(packet), arrival, arrival);
 }
 
 // That a TTL ends is known a link ahead, so the answer can take the packet's place without breaking a

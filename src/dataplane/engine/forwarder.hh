@@ -13,10 +13,14 @@
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
 #include "dataplane/engine/tap.hh"
+#include "dataplane/engine/thinner.hh"
 #include "dataplane/engine/unsure_hops.hh"
 #include "dataplane/packet/fork_chooser.hh"
 
 namespace skein {
+
+// No worker gets further into an epoch than this before every other has adopted it.
+inline constexpr Nanos kMostIntoNextEpoch = std::chrono::milliseconds{2};
 
 // Runs hops for one worker: a packet that has reached a router looks up its route, passes the router's bucket
 // and its link's, and is put back in the release area for the far end. Nearly all are plain hops; the rest,
@@ -73,28 +77,31 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Detail why_spent(const Packet& packet, NodeId node) const;
   void send_leavers(RunTime window_start);
   void drop_refused();
+  void land(Packet packet, RunTime reached, RunTime enters);
 
   void drop(Packet packet, RunTime time, Fate fate, Detail detail);
-  std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) override;
+  RunTime careful_hop(Packet& packet, RunTime reached) override;
   // Drops it if it has no way on.
   bool ends_here(Packet& packet, RunTime reached);
   // As careful_hop(), past any managed queue of its router's. It has `waited` if it has been through one.
-  std::optional<RunTime> pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited);
+  RunTime pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited);
   void into_router(Packet packet, RunTime now, Nanos waited) override;
   void into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) override;
   void into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
                        Nanos waited) override;
   void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
-  void count_return(const Packet& packet, RunTime reached) override;
+  void count_return(const Packet& packet, NodeId to, RunTime reached) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
-  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
+  // It `was_queued` if it has been through a managed queue of the link's or its router's.
+  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, Nanos waited,
+                 bool was_queued);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
-  void turn_away(TimedHop hop, DropRule rule);
+  void turn_away(TimedHop&& hop, DropRule rule);
   void look_past_link(TimedHop& hop);
   bool is_unsure(const TimedHop& hop) const;
-  void hold_or_cross(TimedHop hop);
-  void cross(TimedHop hop);
+  void hold_or_cross(TimedHop&& hop);
+  void cross(TimedHop&& hop);
   void expire(Packet packet, RunTime arrival, bool relays, Detail why);
   void end_at_gateway(Packet packet, RunTime arrival);
   bool ends_beside_server(const Packet& packet, NodeId gateway) const;
@@ -127,10 +134,18 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   UnsureHops unsure_{my_.cursor, my_.dispatcher};
   // From managed queues. They follow Exit::kDown's, which passed their satellites before those were barred.
   std::vector<TimedPacket> going_down_;
+  // Real packets that leave the sky in this window. They go to the edge together, since its threads take the
+  // cache line of their queue back between any two that are far apart.
+  struct Landed {
+    Packet packet;
+    RunTime reached{}, enters{};
+  };
+  Batch<Landed> landed_{256};
   Downlinks downlinks_;
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
   std::optional<LoadMeter> meter_;    // Only with record.loads or a controller.
   std::optional<LumpMeter> lumps_;    // Only with a sample.
+  Thinner thinner_{my_.setup.demand, my_.pools, my_.fates};
 };
 
 }  // namespace skein

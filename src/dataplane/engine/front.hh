@@ -7,14 +7,14 @@
 
 namespace skein {
 
-// The second engine of a run with a lead. Its one worker runs every router, for the real packets and the
+// The second engine of a run with a lead. Its slabs run every router, for the real packets and the
 // background that they meet. It has the clock and the edge, and threads of its own, which take no lock that
 // the background's do. See src/dataplane/front/README.md.
 struct Front {
   struct Thread final : Groundwork {
     Thread(Front& all, unsigned number)
         : front(all),
-          scheduler({all.setup.threads, all.setup.clock, {&all.slab, 1}, all.tasks_done, number}, *this) {}
+          scheduler({all.setup.threads, all.setup.clock, all.slabs, all.tasks_done, number}, *this) {}
 
     RunTime low_watermark(RunTime /*now*/) override {
       return std::min(front.watermarks.low_watermark(), front.feed.written_until());
@@ -38,18 +38,20 @@ struct Front {
   unsigned borrowed_cores() { return TaskCrew{setup.threads, tasks_done}.borrowed_cores(); }
 
   const EngineSetup setup;
-  const Feed& feed;
+  Feed& feed;
   Pools pools{setup};
-  BucketStore buckets{setup.network, 1};
+  BucketStore buckets{setup.network, setup.threads.slabs()};
   RouterQueueStore managed_queues{setup.network.satellites()};
-  Exchange exchange{1, setup.placement.hosts, pools.real};
+  Exchange exchange{setup.threads.slabs(), setup.placement.hosts, pools.real};
   RealExits real_exits{setup, pools.real, exchange};
-  Ledger ledger{1, setup.recorder};
-  Watermarks watermarks{1, 1};
+  Ledger ledger{setup.threads.slabs(), setup.recorder};
+  Watermarks watermarks{setup.threads.slabs(), 1};
   Lull lull;
-  Worker worker;
-  Task* const slab = &worker;
   TasksDone tasks_done;
+  FeedOutlook outlook{feed, setup.network.scenario().background.lead, tasks_done};
+  PairWatch pairs;
+  std::deque<Worker> workers;
+  std::vector<Task*> slabs;
   std::deque<Thread> scheduler;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/huge_array.hh"
+#include "dataplane/exchange/front_cut.hh"
+#include "dataplane/front/missing_gap.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -13,6 +15,18 @@ void note_rough(RealPacket& packet, bool is_rough) {
   if (is_rough) packet.is_rough = true;
 }
 
+// With no branch, since none could be foreseen. The result lies in `room`.
+template <typename Item>
+std::span<Item*> pick(std::span<Item> items, Batch<Item*>& room, const auto& is_wanted) {
+  room.make_room(items.size());
+  Item** end = room.begin();
+  for (Item& item : items) {
+    *end = &item;
+    end += is_wanted(item) ? 1 : 0;
+  }
+  return {room.begin(), end};
+}
+
 }  // namespace
 
 FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
@@ -20,6 +34,9 @@ FrontDesk::FrontDesk(const Parts& parts) : my_(parts) {
        {std::pair{&cold_satellites_, my_.network.satellites()}, {&cold_links_, my_.most_links}}) {
     reserve_huge(*buckets, count);
     buckets->resize(count);
+  }
+  for (unsigned part = 0; part < kFrontParts; ++part) {
+    if (front_slab_of(part, my_.slabs) == my_.buckets.worker()) own_parts_.push_back(part);
   }
 }
 
@@ -29,20 +46,6 @@ void FrontDesk::adopt(const Epoch& epoch) {
   hot_ = hot.buckets.get();
   budget_.adopt(epoch, hot);
   if (epoch.start == epoch.slot->start_without_moves) renumber_links(*epoch.slot);
-  if (epoch.start == epoch.slot->start) note_move(*epoch.slot);
-}
-
-bool FrontDesk::is_disturbed(RunTime time) const {
-  return time < disturbed_until_ || my_.lead.holes.has(time);
-}
-
-// With slack a move changes how long synthetic packets are parked on their way, so links get a burst or a
-// gap. A takeover has its hole.
-void FrontDesk::note_move(const Slot& slot) {
-  constexpr int kMostCrossings = 8;
-  const Nanos slack = my_.network.scenario().background.slack;
-  if (slack > Nanos{0} && slot.moves.gainers != 0 && !my_.lead.holes.has(slot.start))
-    disturbed_until_ = slot.start + kLongestFlight + kMostCrossings * slack;
 }
 
 // One that has no backlog has nothing to remember.
@@ -65,65 +68,116 @@ ColdBucket& FrontDesk::cold_link(uint32_t link) {
 
 // A page lies within one epoch, so its packets' columns hold.
 void FrontDesk::open_window() {
-  constexpr size_t kCopiesAhead = 32;
-  const RunTime now = my_.arrivals.now();
-  if (!Feed::starts_page(now)) return;
+  constexpr size_t kCopiesAhead = 64;
+  const RunTime now = window_start_ = my_.arrivals.now();
+  if (!Feed::starts_page(now)) return fetch_next_page(now);
+  if (my_.outlook != nullptr) my_.outlook->look(now);
   Feed& feed = my_.lead.feed;
   for (unsigned worker = 0; worker < feed.workers(); ++worker) {
     const Feed::Page& page = feed.page(worker, now);
-    for (const BucketSummary& summary : page.summaries) take(summary, now);
-    for (const Copy& copy : page.copies) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy), 0, 0);
-      if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
-        my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
+    for (const BucketSummary& summary : page.summaries)
+      my_.network.is_satellite(summary.from) ? take(summary, now)
+                                             : (void)of_uplinks_.emplace_back(now, summary);
+    for (const unsigned part : own_parts_) {
+      for (const Copy& copy : page.copies[part]) {
+        __builtin_prefetch(reinterpret_cast<const char*>(&copy) + kCopiesAhead * sizeof(Copy));
+        if (std::optional<Packet> packet = my_.fates.admit(copy.identity, copy.to, copy.bytes, copy.course))
+          my_.arrivals.add(std::move(*packet), now + copy.window * kWindow + Nanos{copy.course.offset_ns()});
+      }
     }
   }
 }
 
-void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
-  if (window_start >= epoch_->slot->start_without_moves + kLongestFlight) return;
-  for (Packet& packet : due) {
-    if (HopBudget::is_lifted(packet.course))
-      packet.course = HopBudget::limit(packet.course, budget_.hops_for(packet.course));
+void FrontDesk::open_gateways_window(RunTime start) {
+  for (; !of_uplinks_.empty() && of_uplinks_.front().first <= start; of_uplinks_.pop_front())
+    take(of_uplinks_.front().second, of_uplinks_.front().first);
+}
+
+// Pages were written a lead ago, so no cache has them. Their heads are fetched first, and then their starts.
+void FrontDesk::fetch_next_page(RunTime now) {
+  constexpr size_t kFirstCopies = 64;
+  Feed& feed = my_.lead.feed;
+  const Nanos left = Feed::kPageSpan - now.time_since_epoch() % Feed::kPageSpan;
+  if (left > 2 * kWindow || feed.written_until() <= now + left) return;
+  for (unsigned worker = 0; worker < feed.workers(); ++worker) {
+    const Feed::Page& page = feed.page(worker, now + left);
+    __builtin_prefetch(&page);
+    __builtin_prefetch(&page.summaries);
+    if (left != kWindow) continue;
+    __builtin_prefetch(page.summaries.data());
+    for (const unsigned part : own_parts_) {
+      const std::vector<Copy>& copies = page.copies[part];
+      for (size_t at = 0; at < std::min(copies.size(), kFirstCopies); at += 2)
+        __builtin_prefetch(&copies[at]);
+    }
   }
 }
 
+// A whole queue may come at the slot's first instant. Its link spreads it out, so it gets its budgets a hop
+// later.
+void FrontDesk::limit_lifted_copies(std::span<Packet> due, RunTime window_start) {
+  const RunTime start = epoch_->slot->start_without_moves;
+  if (window_start == start || window_start >= start + kLongestFlight) return;
+  const std::span lifted =
+      pick(due, lifted_, [](const Packet& one) { return HopBudget::is_lifted(one.course); });
+  for (const Packet* const packet : lifted) budget_.prefetch(packet->course);
+  for (const Packet* const packet : lifted) budget_.ask_for(packet->course);
+  budget_.finish_walks();
+  for (Packet* const packet : lifted)
+    packet->course = HopBudget::limit(packet->course, budget_.hops_for(packet->course));
+}
+
 void FrontDesk::close_window(RunTime now) {
-  if (!Feed::starts_page(now) || (!sightings_.empty() && !my_.lead.plan.try_to_learn(sightings_))) return;
-  sightings_.clear();
-  my_.lead.feed.note_read(now);
+  if (Feed::starts_page(now)) my_.pairs.note_run(my_.buckets.worker(), now);
 }
 
 void FrontDesk::take(const BucketSummary& summary, RunTime now) {
-  const auto [from, to, busy_until] = summary;
+  const auto [from, to, busy_until, last_arrival] = summary;
+  if (!my_.buckets.runs(*epoch_->slot, keeper_of_bucket(my_.network, from, to))) return;
   const uint32_t link = from == to ? kNoSuchLink : epoch_->slot->find_link(from, to);
   if (from != to && link == kNoSuchLink) return;
   my_.buckets.bring_up_to_date(from);
+  if (last_arrival != RunTime{} && from != to) {
+    RunTime& known = my_.buckets.link(link).queue.last_arrival;
+    known = std::max(known, last_arrival);
+    return;
+  }
   TickTime& own =
       from == to ? my_.buckets.routers()[index_of(from)].busy_until : my_.buckets.link(link).queue.busy_until;
-  own = std::max(own, busy_until);
-  (from == to ? cold_satellites_[index_of(from)] : cold_link(link)).note_summary(now);
+  const bool is_own = from == to;
+  if ((is_own ? hot_->satellites[index_of(from)] : hot_->links[link]) != 0) {
+    own = std::max(own, busy_until);
+    return;
+  }
+  ColdBucket& cold = is_own ? cold_satellites_[index_of(from)] : cold_link(link);
+  const TickTime start = is_own ? now : my_.buckets.start_of_links(from, now);
+  const Ticks backlog = busy_until - now;
+  if (backlog > kNoticeableWait &&
+      std::ranges::binary_search(hot_->followed,
+                                 is_own ? index_of(from) : bucket_of_link(my_.network, link))) {
+    const float load = is_own ? hot_->satellite_loads[index_of(from)] : hot_->link_loads[link];
+    own = std::max(own, cold.follow(start, backlog, load, my_.buckets.limiter_between(from, to)));
+  } else {
+    own = std::max(own, start + backlog);
+    cold.doubt(start);
+  }
 }
 
 void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys& keys) {
   const auto fetch = [](const auto&... objects) { (__builtin_prefetch(&objects), ...); };
-  real_.make_room(due.size());
-  const Packet** end = real_.begin();
-  for (const Packet& packet : due) {
-    *end = &packet;
-    end += packet.is_real() ? 1 : 0;
-  }
+  const std::span real = pick(due, real_, [](const Packet& one) { return one.is_real(); });
   const Slot& slot = *epoch_->slot;
-  for (const Packet* const packet : std::span{real_.begin(), end}) {
+  for (const Packet* const packet : real) {
     const uint32_t router = index_of(packet->course.node());
     __builtin_prefetch(&keys.real[packet->buffer()], 1);
+    if (packet->course.hops() <= 1) __builtin_prefetch(&keys.real[packet->buffer()].is_metered, 1);
     prefetch_port(slot, packet->course.node(), packet->course.column());
     fetch(slot.first_link[router], my_.buckets.routers()[router], my_.real_counts[router]);
     if (router >= cold_satellites_.size()) continue;
     fetch(hot_->satellites[router], hot_->satellite_loads[router], epoch_->limiter_of_satellite[router],
           cold_satellites_[router]);
   }
-  for (const Packet* const packet : std::span{real_.begin(), end}) {
+  for (const Packet* const packet : real) {
     const NodeId router = packet->course.node();
     const uint8_t port = slot.routes.port(router, packet->course.column(), keys.of(*packet));
     if (port >= RouteTable::kHere) continue;
@@ -133,14 +187,14 @@ void FrontDesk::fetch_for_real_hops(std::span<const Packet> due, const SplitKeys
   }
 }
 
-void FrontDesk::before_router(RealPacket& packet, Course course, RunTime reached) {
-  const NodeId router = course.node();
+void FrontDesk::note_entry(RealPacket& packet, RunTime reached) {
   const Entry& entry = packet.entry;
-  if (course.hops() <= 1 && !std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) &&
-      entry.from != entry.to) {
-    if (const std::optional<PairRate> seen = pairs_.count({entry.from, entry.to}, entry.bytes, reached))
-      sightings_.push_back({reached, *seen});
-  }
+  if (!std::exchange(packet.is_metered, true) && !my_.network.is_router(entry.from) && entry.from != entry.to)
+    my_.pairs.note(my_.buckets.worker(), window_start_,
+                   {reached, entry.id, {entry.from, entry.to}, entry.bytes});
+}
+
+void FrontDesk::before_router(NodeId router, RunTime reached) {
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   TickTime& busy_until = my_.buckets.routers()[number].busy_until;
@@ -155,7 +209,7 @@ void FrontDesk::before_link(uint32_t link, TickTime enters) {
 
 void FrontDesk::after_router(RealPacket& packet, NodeId router, RunTime reached, Ticks wait) {
   real_counts(router).count_one(packet.entry.bytes);
-  note_rough(packet, is_disturbed(reached));
+  note_rough(packet, my_.lead.holes.has(reached));
   const uint32_t number = index_of(router);
   if (!my_.network.is_satellite(router) || hot_->satellites[number] != 0) return;
   note_rough(packet, std::ranges::binary_search(hot_->shed, number));
@@ -171,7 +225,8 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 }
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
-  note_rough(packet, is_disturbed(my_.arrivals.now()));
+  note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
+  note_rough(packet, lacks_gap(my_.network, *epoch_->slot, *hot_, packet.entry, from));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {

@@ -12,7 +12,8 @@ void LumpMeter::adopt(const Epoch& epoch) {
 }
 
 void LumpMeter::record() {
-  if (of_lumps_.wait != Nanos{0} || of_lumps_.drops != 0) setup_.recorder.write(std::exchange(of_lumps_, {}));
+  if (of_lumps_.wait != Nanos{0} || of_lumps_.wrong_fates != 0)
+    setup_.recorder.write(std::exchange(of_lumps_, {}));
   for (auto& [subject, sums] : of_whole_) {
     sums.subject = subject;
     setup_.recorder.write(sums);
@@ -21,8 +22,10 @@ void LumpMeter::record() {
 }
 
 LumpError& LumpMeter::sums_of_whole(const Packet& packet) {
-  if (!packet.is_real())
-    return of_whole_[{.entry = setup_.demand.entry_of(pools_.buffers[packet.buffer()].flow)}];
+  if (!packet.is_real()) {
+    const uint32_t entry = setup_.demand.entry_of(pools_.buffers[packet.buffer()].flow);
+    return of_whole_[{.entry = setup_.network.scenario().traffic[entry].listed_as}];
+  }
   const Entry& entry = pools_.real[packet.buffer()].entry;
   return of_whole_[{entry.from, entry.to}];
 }
@@ -57,12 +60,10 @@ void LumpMeter::at_link(const Packet& packet, uint32_t link, const LumpNoise::Ar
 // Each term is rounded, so that a sum does not depend on who makes it.
 void LumpMeter::add(const Packet& packet, const LumpNoise::Arrival& arrival, LumpNoise& noise) {
   const LumpNoise::Error error = noise.meet(arrival);
-  if (error.wait_ticks == 0 && error.by_spacing == 0 && !arrival.is_dropped()) return;
+  if (error.wait_ticks == 0 && error.wrong_fate == 0) return;
   LumpError& sums = is_whole(packet) ? sums_of_whole(packet) : of_lumps_;
   sums.wait += std::chrono::duration_cast<Nanos>(Ticks{static_cast<int64_t>(error.wait_ticks)});
-  sums.drops += arrival.is_dropped() ? 1 : 0;
-  sums.undue_drops += static_cast<int64_t>(1e6 * error.undue_drop);
-  sums.by_spacing += static_cast<int64_t>(1e6 * error.by_spacing);
+  sums.wrong_fates += static_cast<int64_t>(1e6 * error.wrong_fate);
 }
 
 }  // namespace skein

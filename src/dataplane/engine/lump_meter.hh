@@ -27,10 +27,10 @@ class LumpMeter {
   void record();
 
  private:
+  // Whether it is real, or of an entry that runs whole.
   bool is_whole(const Packet& packet) const {
-    if (!packet.course.is_oversize()) return packet.is_real();
-    return packet.is_real() || packet.plain_bytes() != 0 ||
-           !setup_.demand.is_sampled(pools_.buffers[packet.buffer()].flow);
+    return packet.is_real() || (packet.course.is_oversize() && setup_.demand.has_whole_entries() &&
+                                !setup_.demand.is_sampled(pools_.buffers[packet.buffer()].flow));
   }
   bool ignores(const Packet& packet, const LumpNoise::Arrival& arrival) const {
     return arrival.busy_before <= arrival.time && !is_whole(packet);

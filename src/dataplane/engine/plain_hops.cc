@@ -111,10 +111,13 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes)), packets = hn::Set(d, RouterState::kOnePacket);
   const auto is_satellite = hn::Lt(bits<0, Course::kIndexBits>(d, course), satellites);
   const V reached = hn::Add(window_start, shift_right<Course::kOffsetAt>(d, course));
-  const V not_plain = hn::And(course, hn::Set(d, Course::kNotPlain));
+  V not_plain = hn::And(course, hn::Set(d, Course::kNotPlain));
   if constexpr (kExtras == Extras::kLumps) {
     const V own = bytes;
     const auto is_whole = hn::TestBit(course, hn::Set(d, Course::kOversize));
+    if (!loop.shows_whole)
+      not_plain =
+          hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
     const V fractions =
         hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached));
     bytes = hn::IfThenElse(
@@ -285,8 +288,9 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
     return false;
 
   if constexpr (kExtras == Extras::kLumps) {
-    show_router(loop, place, router.busy_until, router_busy);
-    if (stays != 0) {
+    const bool is_shown = loop.shows_whole && loop.due[place].course.is_oversize();
+    if (is_shown || router.busy_until > reached) show_router(loop, place, router.busy_until, router_busy);
+    if (stays != 0 && (is_shown || link_busy > enters)) {
       loop.lumps->at_link(loop.due[place], static_cast<uint32_t>(&link - loop.links),
                           {enters, link_busy, is_link_full ? link_busy : now_busy, link.longest_wait,
                            Ticks{terms.on_link[place]}, Ticks{terms.others_on_link[place]}});
@@ -310,9 +314,10 @@ HWY_NOINLINE void hop_with_care(Loop& loop, const Addresses& block, size_t place
     if (block.router[later] == block.router[place]) loop.terms.until[later] = kNoPlainHops;
   }
   Packet& packet = loop.due[place];
-  const std::optional<RunTime> goes_down =
+  const RunTime passed =
       loop.careful.careful_hop(packet, loop.window_start + Nanos{packet.course.offset_ns()});
-  loop.times[place] = to_ns(goes_down.value_or(RunTime{}));
+  const bool goes_down = passed != kNever;
+  loop.times[place] = goes_down ? to_ns(passed) : 0;
   loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{goes_down ? Exit::kDown : Exit::kEnded});
 }
 

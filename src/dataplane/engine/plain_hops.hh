@@ -16,7 +16,8 @@ class CarefulHops {
  public:
   // Sends the packet on or ends it. One that is to go down to a synthetic terminal is left where it
   // is, to keep its place among the others, and the result is when it has passed its satellite's bucket.
-  virtual std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) = 0;
+  // For any other it is kNever.
+  virtual RunTime careful_hop(Packet& packet, RunTime reached) = 0;
 
  protected:
   ~CarefulHops() = default;
@@ -45,7 +46,7 @@ struct Leavers {
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, meets an
 // unusual satellite, must wait in a managed queue, finds a queue full that is very long or whose rate will
-// change, or leaves after a change of rate or the slot's end.
+// change, or leaves after a change of rate or when its link may have ended.
 class PlainHops {
  public:
   static constexpr size_t kBlock = 64, kMostLanes = 4;
@@ -76,8 +77,12 @@ class PlainHops {
     uint64_t seed = 0;
   };
   void lose_by(Losses losses) { loop_.losses = losses; }
-  // Under a sample, in each epoch.
-  void show_lumps_to(LumpMeter& meter) { loop_.lumps = &meter, loop_.links = &buckets_.link(0); }
+  // Under a sample, in each epoch. It sees the packets that wait, and with `all_whole` any that run whole.
+  void show_lumps_to(LumpMeter& meter, bool all_whole) {
+    loop_.lumps = &meter;
+    loop_.links = &buckets_.link(0);
+    loop_.shows_whole = all_whole;
+  }
 
   // For the front: see HopBudget.
   void end_spent_copies() { loop_.ends_spent = true; }
@@ -105,7 +110,7 @@ class PlainHops {
     RouterState* routers = nullptr;
     Limiter satellite;
     uint32_t satellites = 0;
-    bool has_bursts = false, ends_spent = false;
+    bool has_bursts = false, ends_spent = false, shows_whole = false;
     double weight = 1;  // Of every plain packet.
     LumpMeter* lumps = nullptr;
     const LinkState* links = nullptr;  // The first, if there is that meter.

@@ -271,7 +271,7 @@ void RouterQueues::empty_out(RouterQueue& queue, QueueFate fate) {
     }
     const Nanos length = std::chrono::ceil<Nanos>(pace.time_for(my_.fates.bytes_of(held.packet)));
     again = std::max(again, from_ticks(held.enters));
-    my_.exits.count_return(held.packet, again);
+    my_.exits.count_return(held.packet, queue.to, again);
     my_.dispatcher.add(std::move(held.packet), std::exchange(again, again + length), nullptr);
   }
 }

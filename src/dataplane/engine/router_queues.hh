@@ -18,7 +18,7 @@ class RouterQueueExits {
   // With no `detail`, its terminal has moved.
   virtual void lose(Packet packet, RunTime now, std::optional<Detail> detail) = 0;
   // For one that has passed its router, and must do so again to find another link.
-  virtual void count_return(const Packet& packet, RunTime reached) = 0;
+  virtual void count_return(const Packet& packet, NodeId to, RunTime reached) = 0;
 
  protected:
   ~RouterQueueExits() = default;

@@ -29,6 +29,7 @@ RunTime WaitMeter::turn(RunTime now) {
     std::ranges::transform(threads_, busy_before_.begin(), &SchedulerThread::busy_time);
     take_blocked_time();
     take_task_time();
+    take_absences();
     spell_.restart(read_times());
     return kNever;
   }
@@ -84,6 +85,18 @@ Nanos WaitMeter::take_task_time() {
   return (sum - std::exchange(tasks_before_, sum)) / std::ssize(threads_);
 }
 
+// Of all the threads, since the last call.
+ThreadTimes WaitMeter::take_absences() {
+  ThreadTimes sums;
+  for (const SchedulerThread* thread : threads_) {
+    const ThreadTimes times = thread->times();
+    sums.absent += times.absent;
+    sums.queued += times.queued;
+  }
+  const ThreadTimes before = std::exchange(absences_before_, sums);
+  return {.absent = sums.absent - before.absent, .queued = sums.queued - before.queued};
+}
+
 Nanos& WaitMeter::cause_of_wait(RunTime progress) {
   // A worker needs the epochs that its packets will reach, as well as the present one.
   constexpr Nanos kNeededAhead = std::chrono::milliseconds{12};
@@ -115,6 +128,12 @@ void WaitMeter::close(RunTime time) {
     present_.mean_load += load / static_cast<double>(threads_.size());
   }
   present_.task_load = std::min(to_seconds(take_task_time()) / to_seconds(present_.span), present_.mean_load);
+  if (!setup_.is_offline()) {
+    const ThreadTimes absences = take_absences();
+    present_.absent = absences.absent;
+    present_.queued = absences.queued;
+    present_.threads = static_cast<uint32_t>(threads_.size());
+  }
   present_.time = closed_until_ = time;
   const std::lock_guard lock{mutex_};
   closed_.push_back(std::exchange(present_, {}));

@@ -37,6 +37,7 @@ class WaitMeter final : public Task {
   RunTime turn(RunTime now) override;
   Nanos take_blocked_time();
   Nanos take_task_time();
+  ThreadTimes take_absences();
   Nanos& cause_of_wait(RunTime progress);
   const HostTimes& read_times();
   void judge_spell(const HostTimes& times);
@@ -54,6 +55,7 @@ class WaitMeter final : public Task {
   RunTime closed_until_{};
   Waits present_;
   HostTimes times_;
+  ThreadTimes absences_before_;
   LagSpell spell_;
   EffortMeter effort_;
   Nanos judged_{0};  // Of present_.for_workers.

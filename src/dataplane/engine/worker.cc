@@ -57,12 +57,14 @@ std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
 std::unique_ptr<Tap> Worker::make_tap(const Shared& shared) {
   const SplitKeys keys{shared.pools.buffers, shared.pools.real, setup_.demand.connections(),
                        setup_.network.satellites()};
-  return std::make_unique<Tap>(setup_.network.scenario().background, *shared.lead, buckets_, fates_, keys);
+  return std::make_unique<Tap>(*shared.lead, shared.timeline, buckets_, fates_, keys);
 }
 
 std::unique_ptr<FrontDesk> Worker::make_desk(const Shared& shared) {
-  return std::make_unique<FrontDesk>(FrontDesk::Parts{setup_.network, *shared.lead, buckets_, arrivals_,
-                                                      fates_, shared.real_counts, shared.buckets.most_links});
+  return std::make_unique<FrontDesk>(FrontDesk::Parts{setup_.network, *shared.lead, *shared.pairs,
+                                                      number_ == 0 ? shared.outlook : nullptr, buckets_,
+                                                      arrivals_, fates_, shared.real_counts[number_].data(),
+                                                      shared.buckets.most_links, setup_.threads.slabs()});
 }
 
 void Worker::run_window() {
@@ -224,12 +226,11 @@ void Worker::run_cells(RunTime end) {
 // No packet of the next epoch gets to another worker sooner than this after its start. Its first window is
 // the longest, and with a window for an answer every worker would wait for the slowest to finish that.
 Nanos Worker::lookahead_in_next_epoch(RunTime now) {
-  constexpr Nanos kFarthest = std::chrono::milliseconds{2};
-  const Epoch* const next = now + kFarthest >= epoch_end_ ? cursor_.try_at(epoch_end_) : nullptr;
+  const Epoch* const next = now + kMostIntoNextEpoch >= epoch_end_ ? cursor_.try_at(epoch_end_) : nullptr;
   // Between hosts, a slot starts with handoffs.
   if (next == nullptr || (next->slot != epoch_->slot && setup_.placement.hosts > 1)) return kWindow;
   if (draining_.may_be_in(*next)) return kWindow;
-  return std::min(buckets_.lookahead_in(*next).value_or(kWindow), kFarthest);
+  return std::min(buckets_.lookahead_in(*next).value_or(kWindow), kMostIntoNextEpoch);
 }
 
 // A host that has given its satellites away keeps the packets that reach their routers far ahead, those that

@@ -36,13 +36,18 @@ class Worker final : public Task {
     PlaneMover& mover;
     UplinkMover& uplink_mover;
     Lull& lull;
-    UserStore* users = nullptr;           // Null if there are no connections.
-    Lead* lead = nullptr;                 // Null if the run has none.
-    RouterCounts* real_counts = nullptr;  // Only for the front.
+    UserStore* users = nullptr;  // Null if there are no connections.
+    Lead* lead = nullptr;        // Null if the run has none.
+    // Only for the front.
+    PairWatch* pairs = nullptr;
+    FeedOutlook* outlook = nullptr;
+    std::span<HugeArray<RouterCounts>> real_counts{};
   };
 
   Worker(const Shared& shared, unsigned number);
 
+  // It must outlive this.
+  void count_demands_by(DemandMeter& meter) { fates_.demands = &meter; }
   // Makes its counts exact, once no thread runs it.
   void finish();
   void add_to(Census& census);

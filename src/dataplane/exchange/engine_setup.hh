@@ -18,6 +18,14 @@ struct EngineSetup {
   // With a lead, whether this host has the front.
   bool has_front() const { return placement.hosts == 1 || placement.front == host; }
 
+  // Whether this engine runs that satellite in the slot, and if so, the worker of each.
+  bool runs(const Slot& slot, NodeId satellite) const {
+    return is_front || slot.host_of[index_of(satellite)] == host;
+  }
+  const std::vector<uint8_t>& workers_in(const Slot& slot) const {
+    return is_front ? front_cut : slot.worker_of;
+  }
+
   // The host of its destination.
   HostId home_of(const RealPacket& packet) const {
     return placement.host_of_endpoint[network.terminal_of(packet.entry.to)];
@@ -32,8 +40,9 @@ struct EngineSetup {
   Recorder& recorder;
   Fence& fence;  // Once it is closed the workers stop for good, and the totals are those from before.
   std::optional<uint64_t> held_from{};  // As in TimelineOptions.
-  // For the second engine of a run with a lead, whose one worker runs every router, whatever the slots say.
+  // For the second engine of a run with a lead, which runs every router, whatever the slots say.
   bool is_front = false;
+  std::vector<uint8_t> front_cut{};  // If so: see front_cut.hh.
 };
 
 }  // namespace skein

@@ -31,10 +31,11 @@ void Ingress::route(RealHandle packet) {
       owner_of(setup_.network, *slot, packet->node, slot->column_of[index_of(packet->entry.to)],
                [&] { return split_key_of(setup_.demand.connections(), packet->entry); });
   unsigned worker = 0;
-  if (satellite != kNoNode && !setup_.is_front) {
-    const HostId host = slot->host_of[index_of(satellite)];
-    if (host != setup_.host) return real_exits_.send_to_host(std::move(packet), host, Bound::kForRouter);
-    worker = slot->worker_of[index_of(satellite)];
+  if (satellite != kNoNode) {
+    if (!setup_.runs(*slot, satellite))
+      return real_exits_.send_to_host(std::move(packet), slot->host_of[index_of(satellite)],
+                                      Bound::kForRouter);
+    worker = setup_.workers_in(*slot)[index_of(satellite)];
   }
   const RealHandle refused = exchange_.queues_of(worker).mailbox.post(std::move(packet));
   ensure(!refused, "a worker's mailbox is open");

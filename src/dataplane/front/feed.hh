@@ -1,7 +1,10 @@
 #pragma once
 
+#include <array>
+#include <numeric>
 #include <vector>
 
+#include "dataplane/exchange/front_cut.hh"
 #include "dataplane/exchange/watermarks.hh"
 #include "model/bucket/ticks.hh"
 #include "model/routing/course.hh"
@@ -15,13 +18,17 @@ struct Copy {
   Course course;  // With its time in its window, and its HopBudget.
   NodeId to{};
   uint16_t bytes = 0;
-  uint16_t window = 0;  // Counted from its page's start.
+  uint8_t window = 0;  // Counted from its page's start.
+  uint8_t part = 0;    // Of the satellite that runs its router: see front_cut.hh.
 };
 
-// A cold bucket that has a noticeable backlog in the background. With `from` as `to`, a satellite's own.
+// A cold bucket that has a noticeable backlog in the background, or one that turns hot. With `from` as `to`,
+// a satellite's own.
 struct BucketSummary {
   NodeId from{}, to{};
-  TickTime busy_until{};
+  TickTime busy_until{};  // For a cold link, as if its satellite's bucket had no backlog.
+  // In place of that, for a link whose delay may have fallen: no packet gets to its far end before this.
+  RunTime last_arrival{};
 };
 
 inline constexpr Nanos kSummaryEvery = std::chrono::milliseconds{10};
@@ -34,7 +41,19 @@ class Feed {
   static constexpr Nanos kPageSpan = std::chrono::milliseconds{1};
 
   struct alignas(64) Page {
-    std::vector<Copy> copies;
+    using Sizes = std::array<size_t, kFrontParts>;
+    Sizes sizes() const {
+      Sizes all{};
+      for (unsigned part = 0; part < kFrontParts; ++part) all[part] = copies[part].size();
+      return all;
+    }
+    size_t count_copies() const {
+      const Sizes all = sizes();
+      return std::accumulate(all.begin(), all.end(), size_t{0});
+    }
+
+    // By part. No cache has them after a lead, so a slab must not have to read the others'.
+    std::array<std::vector<Copy>, kFrontParts> copies;
     std::vector<BucketSummary> summaries;  // As the page starts.
   };
 

@@ -136,15 +136,16 @@ bool FeedPort::read(HostId from, std::string_view letter) {
 
 bool FeedPort::read_pages(HostId from, RunTime time, std::string_view pages) {
   Feed& feed = lead_.feed;
-  RunTime& heard_of = peers_[index_of(from)].heard_of;
-  if (time != heard_of || time >= feed.horizon()) return false;
+  Peer& peer = peers_[index_of(from)];
+  if (time != peer.heard_of || time >= feed.horizon()) return false;
   const unsigned writer = lead_.writer_for(from);
   Feed::Page& page = feed.page(writer, time);
-  erase_page(page);
+  lead_.spares.renew(page, peer.last_copies);
   while (!pages.empty()) {
     if (!take_page(pages, setup_, page)) return false;
   }
-  feed.note_written(writer, heard_of += Feed::kPageSpan);
+  peer.last_copies = page.sizes();
+  feed.note_written(writer, peer.heard_of += Feed::kPageSpan);
   return true;
 }
 

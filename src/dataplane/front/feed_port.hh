@@ -44,7 +44,8 @@ class FeedPort final : public PeerPort {
     size_t sent = 0;                 // Of `unsent`.
     std::atomic<RunTime> told_of{};  // The pages before this, or this progress.
     size_t sightings_told = 0;
-    RunTime heard_of{};  // Its pages before this.
+    RunTime heard_of{};               // Its pages before this.
+    Feed::Page::Sizes last_copies{};  // On the last of them.
   };
 
   bool is_front() const { return self_ == front_; }

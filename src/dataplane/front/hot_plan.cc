@@ -73,7 +73,19 @@ void HotPlan::choose(const Epoch& epoch) {
     for (size_t link = 0; link < buckets->links.size(); ++link) {
       if (buckets->links[link] != 0) routers[index_of(epoch.slot->links[link].from)] = 1;
     }
-    set = std::make_shared<HotSet>(HotSet{std::move(buckets), std::move(routers)});
+    std::vector<uint8_t> tapped = routers;
+    for (size_t link = 0; link < buckets->approaches.size(); ++link) {
+      if (buckets->approaches[link] != 0) tapped[index_of(epoch.slot->links[link].from)] = 1;
+    }
+    std::vector<uint64_t> followed(network_.routers() / 64 + 1);
+    for (const uint32_t bucket : buckets->followed) {
+      const uint32_t satellites = network_.satellites();
+      const uint32_t router =
+          bucket < satellites ? bucket : index_of(epoch.slot->links[bucket - satellites].from);
+      followed[router / 64] |= uint64_t{1} << router % 64;
+    }
+    set = std::make_shared<HotSet>(
+        HotSet{std::move(buckets), std::move(routers), std::move(tapped), std::move(followed)});
   }
   ring_[number % ring_.size()] = std::move(set);
   cursor_.move_to(epoch.start);

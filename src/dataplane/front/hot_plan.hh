@@ -14,7 +14,9 @@ namespace skein {
 // One epoch's hot buckets.
 struct HotSet {
   std::shared_ptr<const HotBuckets> buckets;
-  std::vector<uint8_t> routers;  // 1 for each whose own bucket, or one of whose links, is hot.
+  std::vector<uint8_t> routers;    // 1 for each whose own bucket, or one of whose links, is hot.
+  std::vector<uint8_t> tapped;     // The same, and each at which an approach starts.
+  std::vector<uint64_t> followed;  // A bit for each router with such a bucket.
 };
 
 // Chooses each epoch's hot buckets once, for the background and then the front. What the front learns of a

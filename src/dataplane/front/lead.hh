@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/front/feed.hh"
 #include "dataplane/front/holes.hh"
@@ -21,7 +23,19 @@ struct Lead {
     return setup.threads.slabs() + index_of(peer) - (peer > setup.host ? 1 : 0);
   }
 
+  // Each parking that a copy is backdated by is lost from the lead.
+  static uint32_t most_parkings_in(const EngineSetup& setup) {
+    constexpr int64_t kEnough = 16;
+    const Background& background = setup.network.scenario().background;
+    if (!background.has_slack() || setup.placement.hosts == 1) return 0;
+    return static_cast<uint32_t>(std::min(background.lead / 3 / background.slack, kEnough));
+  }
+
   const EngineSetup& setup;
+  const uint32_t most_parkings = most_parkings_in(setup);
+  // How long a page stays open for such copies once its worker has passed it.
+  const Nanos open_for =
+      std::chrono::ceil<std::chrono::milliseconds>(most_parkings * setup.network.scenario().background.slack);
   Feed feed;
   HotPlan plan;
   SpareLists spares;

@@ -6,18 +6,13 @@
 #include <cstring>
 #include <numeric>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "base/bytes.hh"
+#include "dataplane/exchange/front_cut.hh"
 
 namespace skein {
 namespace {
-
-auto lists_of(auto& page) {
-  auto& [copies, summaries] = page;
-  return std::tie(copies, summaries);
-}
 
 bool is_sound(const Copy& copy, const EngineSetup& setup) {
   const Network& network = setup.network;
@@ -27,7 +22,8 @@ bool is_sound(const Copy& copy, const EngineSetup& setup) {
 }
 
 bool is_sound(const BucketSummary& summary, const EngineSetup& setup) {
-  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to);
+  return setup.network.is_router(summary.from) && setup.network.is_router(summary.to) &&
+         setup.network.is_satellite(std::min(summary.from, summary.to));
 }
 
 // A copy's numbers. Each goes in as few bits as its range on the page needs, which about halves the feed.
@@ -42,6 +38,7 @@ enum Number : uint8_t {
   kWindowOfPage,
   kTo,
   kBytes,
+  kPart,
   kNumbers
 };
 using Numbers = std::array<uint64_t, kNumbers>;
@@ -49,7 +46,7 @@ using Widths = std::array<uint8_t, kNumbers>;
 constexpr int kWidest = 56;  // So that any number lies within one word that starts at a byte.
 
 Numbers numbers_of(const Copy& copy) {
-  const auto& [identity, course, to, bytes, window] = copy;
+  const auto& [identity, course, to, bytes, window, part] = copy;
   return {static_cast<uint64_t>(to_ns(identity.born)),
           identity.flow,
           identity.word,
@@ -59,7 +56,8 @@ Numbers numbers_of(const Copy& copy) {
           course.offset_ns(),
           window,
           index_of(to),
-          bytes};
+          bytes,
+          part};
 }
 
 Copy copy_of(const Numbers& numbers) {
@@ -73,7 +71,8 @@ Copy copy_of(const Numbers& numbers) {
           course,
           NodeId{at(kTo)},
           static_cast<uint16_t>(at(kBytes)),
-          static_cast<uint16_t>(at(kWindowOfPage))};
+          static_cast<uint8_t>(at(kWindowOfPage)),
+          static_cast<uint8_t>(at(kPart))};
 }
 
 // With a word to spare at the end.
@@ -81,29 +80,37 @@ size_t packed_size(size_t count, const Widths& widths) {
   return count * std::accumulate(widths.begin(), widths.end(), size_t{0}) / 8 + sizeof(uint64_t);
 }
 
-void append_list(const std::vector<Copy>& copies, std::string& bytes) {
-  append_values(bytes, static_cast<uint32_t>(copies.size()));
-  if (copies.empty()) return;
-  Numbers least = numbers_of(copies.front()), most = least;
-  for (const Copy& copy : copies) {
-    const Numbers numbers = numbers_of(copy);
+template <typename Visit>
+[[gnu::always_inline]] inline void for_each_copy(const Feed::Page& page, Visit&& visit) {
+  for (const std::vector<Copy>& copies : page.copies) {
+    for (const Copy& copy : copies) visit(numbers_of(copy));
+  }
+}
+
+// The parts go as one list, since its head is as long as several copies.
+void append_copies(const Feed::Page& page, std::string& bytes) {
+  const size_t count = page.count_copies();
+  append_values(bytes, static_cast<uint32_t>(count));
+  if (count == 0) return;
+  Numbers least{}, most{};
+  least.fill(UINT64_MAX);
+  for_each_copy(page, [&](const Numbers& numbers) {
 #pragma GCC unroll 16
     for (size_t at = 0; at < kNumbers; ++at) {
       least[at] = std::min(least[at], numbers[at]);
       most[at] = std::max(most[at], numbers[at]);
     }
-  }
+  });
   Widths widths{};
   for (size_t at = 0; at < kNumbers; ++at)
     widths[at] = static_cast<uint8_t>(std::bit_width(most[at] - least[at]));
   append_values(bytes, least, widths);
   const size_t start = bytes.size();
-  bytes.resize(start + packed_size(copies.size(), widths));
+  bytes.resize(start + packed_size(count, widths));
   char* out = &bytes[start];
   uint64_t word = 0;
   unsigned bits = 0;
-  for (const Copy& copy : copies) {
-    const Numbers numbers = numbers_of(copy);
+  for_each_copy(page, [&](const Numbers& numbers) {
 #pragma GCC unroll 16
     for (size_t at = 0; at < kNumbers; ++at) {
       word |= (numbers[at] - least[at]) << bits;
@@ -113,10 +120,10 @@ void append_list(const std::vector<Copy>& copies, std::string& bytes) {
       word >>= bits / 8 * 8;
       bits %= 8;
     }
-  }
+  });
 }
 
-bool take_list(std::string_view& bytes, const EngineSetup& setup, std::vector<Copy>& copies) {
+bool take_copies(std::string_view& bytes, const EngineSetup& setup, Feed::Page& page) {
   uint32_t count = 0;
   Numbers least{};
   Widths widths{};
@@ -126,11 +133,7 @@ bool take_list(std::string_view& bytes, const EngineSetup& setup, std::vector<Co
   if (!take_values(bytes, least, widths) || std::ranges::max(widths) > kWidest ||
       bytes.size() < std::max<size_t>(packed_size(count, widths), count / 8))
     return false;
-  const size_t first = copies.size();
-  copies.resize(first + count);
-  size_t bit = 0;
-  bool are_sound = true;
-  for (Copy& copy : std::span{copies}.subspan(first)) {
+  for (size_t left = count, bit = 0; left != 0; --left) {
     Numbers numbers = least;
 #pragma GCC unroll 16
     for (size_t at = 0; at < kNumbers; ++at) {
@@ -139,46 +142,41 @@ bool take_list(std::string_view& bytes, const EngineSetup& setup, std::vector<Co
       numbers[at] += word >> bit % 8 & ((uint64_t{1} << widths[at]) - 1);
       bit += widths[at];
     }
-    are_sound &= is_sound(copy = copy_of(numbers), setup);
+    if (numbers[kPart] >= kFrontParts ||
+        !is_sound(page.copies[numbers[kPart]].emplace_back() = copy_of(numbers), setup))
+      return false;
   }
   bytes.remove_prefix(packed_size(count, widths));
-  return are_sound;
+  return true;
 }
 
-template <typename Item>
-void append_list(const std::vector<Item>& items, std::string& bytes) {
+void append_summaries(const std::vector<BucketSummary>& items, std::string& bytes) {
   append_values(bytes, static_cast<uint32_t>(items.size()));
-  if (!items.empty()) bytes.append(bytes_of(items.front()).data(), items.size() * sizeof(Item));
+  if (!items.empty()) bytes.append(bytes_of(items.front()).data(), items.size() * sizeof(BucketSummary));
 }
 
-template <typename Item>
-bool take_list(std::string_view& bytes, const EngineSetup& setup, std::vector<Item>& items) {
+bool take_summaries(std::string_view& bytes, const EngineSetup& setup, std::vector<BucketSummary>& items) {
   uint32_t count = 0;
-  if (!take_values(bytes, count) || bytes.size() / sizeof(Item) < count) return false;
+  if (!take_values(bytes, count) || bytes.size() / sizeof(BucketSummary) < count) return false;
   if (count == 0) return true;
   items.resize(items.size() + count);
   const std::span added = std::span{items}.last(count);
   std::memcpy(added.data(), bytes.data(), added.size_bytes());
   bytes.remove_prefix(added.size_bytes());
-  return std::ranges::all_of(added, [&](const Item& item) { return is_sound(item, setup); });
+  return std::ranges::all_of(added, [&](const BucketSummary& item) { return is_sound(item, setup); });
 }
 
 }  // namespace
 
-bool is_blank(const Feed::Page& page) {
-  return std::apply([](const auto&... list) { return (list.empty() && ...); }, lists_of(page));
-}
+bool is_blank(const Feed::Page& page) { return page.count_copies() == 0 && page.summaries.empty(); }
 
 void append_page(const Feed::Page& page, std::string& bytes) {
-  std::apply([&](const auto&... list) { (append_list(list, bytes), ...); }, lists_of(page));
+  append_copies(page, bytes);
+  append_summaries(page.summaries, bytes);
 }
 
 bool take_page(std::string_view& bytes, const EngineSetup& setup, Feed::Page& page) {
-  return std::apply([&](auto&... list) { return (take_list(bytes, setup, list) && ...); }, lists_of(page));
-}
-
-void erase_page(Feed::Page& page) {
-  std::apply([](auto&... list) { (list.clear(), ...); }, lists_of(page));
+  return take_copies(bytes, setup, page) && take_summaries(bytes, setup, page.summaries);
 }
 
 }  // namespace skein

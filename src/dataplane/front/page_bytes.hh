@@ -13,6 +13,5 @@ bool is_blank(const Feed::Page& page);
 void append_page(const Feed::Page& page, std::string& bytes);
 // Takes one from the start of `bytes`, and adds it to `page`. False if it is malformed.
 bool take_page(std::string_view& bytes, const EngineSetup& setup, Feed::Page& page);
-void erase_page(Feed::Page& page);
 
 }  // namespace skein

@@ -13,6 +13,11 @@ namespace skein {
 // every page of every worker would grow to the largest size. Only the background's threads use it.
 class SpareLists {
  public:
+  // Empties the page, and gives it room for about as many copies as the last had.
+  void renew(Feed::Page& page, const Feed::Page::Sizes& last) {
+    for (unsigned part = 0; part < kFrontParts; ++part) renew(page.copies[part], last[part] + last[part] / 8);
+    page.summaries.clear();
+  }
   // Empties the list, and gives it room for about so many.
   void renew(std::vector<Copy>& list, size_t expected) {
     constexpr size_t kFew = 64;

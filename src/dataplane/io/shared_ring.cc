@@ -58,7 +58,9 @@ bool SharedRing::has_come(uint64_t number) const noexcept {
 size_t SharedRing::copy(uint64_t number, Slot& into) const noexcept {
   const char* const slot = slot_of(number);
   const size_t size = bytes_in(slot);
-  std::memcpy(into.bytes.data(), slot, size);
+  // GCC would copy a size that it knows to be this small with `rep movsq`, which is slow on cold lines.
+  void* (*volatile const library_copy)(void*, const void*, size_t) = std::memcpy;
+  library_copy(into.bytes.data(), slot, size);
   return size;
 }
 

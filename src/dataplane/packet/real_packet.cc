@@ -33,10 +33,11 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .is_rough = packet.is_rough};
 }
 
-RealPool::RealPool(uint32_t capacity)
-    : audit(capacity), packets_(capacity), below_(capacity), top_(Top{capacity > 0 ? 0 : kNoPacket}) {
-  for (uint32_t number = 0; number < capacity; ++number)
-    below_[number].store(number + 1 < capacity ? number + 1 : kNoPacket, std::memory_order_relaxed);
+RealPool::RealPool(uint32_t capacity) : audit(capacity), packets_(capacity), free_(capacity) {}
+
+void RealPool::prepare_for(uint32_t count) {
+  packets_.touch(std::min<size_t>(count, capacity()));
+  free_.prepare_for(std::min<size_t>(count, capacity()));
 }
 
 RealHandle RealPool::take() noexcept {
@@ -45,48 +46,31 @@ RealHandle RealPool::take() noexcept {
   return packet;
 }
 
-// What it reads of the stack holds only if the top is the same afterwards.
 size_t RealPool::take(std::span<Handle> packets) noexcept {
-  Top top = top_;
-  uint32_t count = 0;
-  for (uint32_t rest = kNoPacket; count == 0 || !top_.compare_exchange_weak(top, {rest, top.takes + 1});) {
-    if (top.number == kNoPacket || packets.empty()) return 0;
-    for (count = 0, rest = top.number; count < packets.size() && rest != kNoPacket; ++count) {
-      packets_[rest].prefetch_fields();
-      rest = below_[rest].load(std::memory_order_relaxed);
-    }
+  size_t filled = 0;
+  for (std::array<uint32_t, FreeStack::kBundle> room; filled < packets.size();) {
+    const std::span numbers{room.data(),
+                            free_.take({room.data(), std::min(room.size(), packets.size() - filled)})};
+    if (numbers.empty()) break;
+    for (const uint32_t number : numbers) packets_[number].prefetch_fields();
+    for (const uint32_t number : numbers)
+      packets[filled++] = {new (&packets_[number]) RealPacket, Return{this}};
   }
-  in_use_ += count;
-  uint32_t number = top.number;
-  for (Handle& packet : packets.first(count)) {
-    packet = {new (&packets_[number]) RealPacket, Return{this}};
-    number = below_[number].load(std::memory_order_relaxed);
-  }
-  return count;
+  return filled;
 }
 
 void RealPool::give_back(std::span<Handle> packets) noexcept {
-  if (packets.empty()) return;
-  const uint32_t first = to_number(std::move(packets.front()));
-  uint32_t last = first;
-  for (Handle& packet : packets.subspan(1)) {
-    const uint32_t next = to_number(std::move(packet));
-    below_[std::exchange(last, next)].store(next, std::memory_order_relaxed);
+  for (std::array<uint32_t, FreeStack::kBundle> room; !packets.empty();) {
+    const std::span numbers{room.data(), std::min(room.size(), packets.size())};
+    for (size_t at = 0; at < numbers.size(); ++at) numbers[at] = to_number(std::move(packets[at]));
+    packets = packets.subspan(numbers.size());
+    free_.give(numbers);
   }
-  push(first, last, static_cast<uint32_t>(packets.size()));
 }
 
 void RealPool::Return::operator()(RealPacket* packet) const noexcept {
-  const auto number = static_cast<uint32_t>(packet - pool->packets_.data());
-  pool->push(number, number, 1);
-}
-
-void RealPool::push(uint32_t first, uint32_t last, uint32_t count) noexcept {
-  Top top = top_;
-  do {
-    below_[last].store(top.number, std::memory_order_relaxed);
-  } while (!top_.compare_exchange_weak(top, {first, top.takes}));
-  in_use_ -= count;
+  Handle handle{packet, *this};
+  pool->give_back({&handle, 1});
 }
 
 }  // namespace skein

@@ -1,16 +1,14 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
-#include <vector>
 
 #include "base/huge_array.hh"
+#include "dataplane/packet/free_stack.hh"
 #include "dataplane/packet/handle_audit.hh"
 #include "record/records.hh"
 
@@ -51,7 +49,7 @@ struct alignas(64) RealPacket {
   // If its payload is not here: the host that sent that to its destination's.
   std::optional<HostId> detached_by;
 
-  uint32_t next_in_queue = 0;  // For RealQueue.
+  uint32_t next_in_queue = 0, further_in_queue = 0;  // For RealQueue.
 
   std::array<char, kMtu> payload;  // From the IP header on.
 
@@ -82,7 +80,7 @@ class RealPool {
   explicit RealPool(uint32_t capacity);
 
   // Faults in the buffers that the first `count` packets in flight will use. Call before any is taken.
-  void prepare_for(uint32_t count) { packets_.touch(std::min<size_t>(count, packets_.size())); }
+  void prepare_for(uint32_t count);
 
   // Null when all are in use. All fields but the payload are reset.
   Handle take() noexcept;
@@ -90,7 +88,7 @@ class RealPool {
   size_t take(std::span<Handle> packets) noexcept;
   // Leaves them null. None may be so already.
   void give_back(std::span<Handle> packets) noexcept;
-  uint32_t in_use() const noexcept { return in_use_; }
+  uint32_t in_use() const noexcept { return free_.count_taken(); }
   size_t capacity() const noexcept { return packets_.size(); }
 
   // The engine keeps a packet as a number. Each to_number needs one from_number.
@@ -103,19 +101,8 @@ class RealPool {
   [[no_unique_address]] PoolAudit audit;  // Of those that are held as a Packet. A Handle frees itself.
 
  private:
-  struct alignas(8) Top {
-    uint32_t number = 0;
-    uint32_t takes = 0;  // Tells a buffer that has been taken and returned from one that has stayed.
-  };
-
-  // Of a chain through `below_`.
-  void push(uint32_t first, uint32_t last, uint32_t count) noexcept;
-
   HugeArray<RealPacket> packets_;
-  // The free ones are a stack, so that only as many are touched as are ever in use at once.
-  std::vector<std::atomic<uint32_t>> below_;
-  alignas(64) std::atomic<Top> top_;
-  std::atomic<uint32_t> in_use_{0};
+  FreeStack free_;
 };
 
 using RealHandle = RealPool::Handle;

@@ -20,26 +20,26 @@ class AbsenceMeter {
  public:
   using Instant = std::chrono::steady_clock::time_point;
 
-  // The measured thread calls these. Only one that `shares_core` is asked how long it was queued.
+  // The measured thread calls these. Unless it `shares_core`, it is asked how long it was queued only after
+  // an absence.
   void start(bool shares_core);
   // A round of its loop has ended `now`. It lasted `taken`, not counting a nap that the thread chose.
   void note(Instant now, Nanos taken, bool had_work) {
-    if (taken > kLateAfter / 2 || now - last_.at >= kLateAfter) update(now, taken, had_work);
+    if (taken > kLateAfter / 2 || now - read_at_ >= kLateAfter) update(now, taken, had_work);
   }
 
   // Any thread.
   ThreadTimes times() const;
 
  private:
-  struct Reading {
-    Instant at;
-    Nanos ran{0}, queued{0};
-  };
-  Reading read(Instant now);
+  // Since the last call.
+  Nanos take_time_queued();
   void update(Instant now, Nanos taken, bool had_work);
 
   std::ifstream schedstat_;
-  Reading last_;
+  bool shares_core_ = false;
+  Instant read_at_;
+  Nanos all_queued_{0};
   alignas(64) std::atomic<Nanos> ran_{};
   std::atomic<Nanos> absent_{}, queued_{};
 };

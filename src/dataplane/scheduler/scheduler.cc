@@ -41,6 +41,7 @@ SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
 void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
+  first_sights_.resize(tasks.size());
   is_anothers_task_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
@@ -58,6 +59,8 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     } else {
       rest(sight);
     }
+    // If it lost its core in the middle of a window, every other thread would soon wait for that.
+    if (setup_.plan.gives_way(setup_.number)) std::this_thread::yield();
     const auto end = std::chrono::steady_clock::now();
     const Nanos blocked_before = std::exchange(blocked, link_state_time());
     const Nanos taken =
@@ -95,7 +98,8 @@ bool SchedulerThread::must_look_at_tasks(RunTime now) {
   return tasks_done_at_ < now - kLeftToOwner;
 }
 
-// Within the crew too, a task is left to the thread whose cache holds it, until that falls behind.
+// Within the crew too, a task is left to the thread whose cache holds it, until that falls behind. The wait
+// counts from when it is seen, since work from outside would seem to have waited all through the last turn.
 void SchedulerThread::look_at_tasks(RunTime now) {
   constexpr Nanos kFullLookEvery = 20us;
   const bool looks_at_all = !is_in_crew_ || now >= next_full_look_;
@@ -107,7 +111,10 @@ void SchedulerThread::look_at_tasks(RunTime now) {
     is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
     since = tasks_[task]->waiting_since(now);
     if (since == kNever) continue;
-    if (is_anothers_task_[task] != 0) since += kLeftToIdle;
+    if (is_anothers_task_[task] != 0) {
+      if (first_sights_[task].since != since) first_sights_[task] = {since, now};
+      since = first_sights_[task].at + kLeftToIdle + tasks_[task]->cost_of_moving();
+    }
     if (own_due_ <= low_watermark_) since += tasks_[task]->patience();
     if (stands_by_) since += kLeftToOwner + nap_;
   }
@@ -205,9 +212,12 @@ void SchedulerThread::rest(const Sight& sight) {
   constexpr Nanos kWakeAhead = 20us, kBeforeTheStart = 10ms;
   const RunTime now = sight.now;
   if (setup_.clock == nullptr) {
-    for (Task* const task : tasks_) task->try_turn(now, setup_.number);
+    for (Task* const task : tasks_) {
+      if (is_in_lull_ || task->patience() == 0ns || task->waiting_since(now) != kNever)
+        task->try_turn(now, setup_.number);
+    }
     rested_at_ = now;
-    return wait_for_others();
+    return setup_.plan.dozes ? sleep_for(kLateAfter / 2) : wait_for_others();
   }
   if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
   if (stands_by_) return sleep_for(kLateAfter / 2);

@@ -57,6 +57,11 @@ class SchedulerThread {
   ThreadTimes times() const { return absences_.times(); }
 
  private:
+  // When this thread first saw a task waiting `since`.
+  struct FirstSight {
+    RunTime since = kNever, at{};
+  };
+
   Sight look();
   void take_role();
   bool runs_windows() const { return !is_in_crew_ && !stands_by_; }
@@ -80,6 +85,7 @@ class SchedulerThread {
   std::vector<std::chrono::steady_clock::time_point> left_since_;  // Offline, for each of those.
   std::vector<RunTime> tasks_waiting_since_;
   std::vector<uint8_t> is_anothers_task_;  // Another of the crew ran it last.
+  std::vector<FirstSight> first_sights_;   // Of those.
   RunTime next_full_look_ = RunTime::min();
   Nanos nap_ = crew_.nap();
   bool is_in_crew_ = false, stands_by_ = false;

@@ -15,7 +15,6 @@ constexpr double kMostBusy = 0.75;
 // A core that would otherwise be idle is taken sooner.
 constexpr double kMostBusyWithSpares = 0.4;
 constexpr unsigned kWorkersToLendOne = 4;
-constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
 
 // A flood of real packets leaves half of the threads to windows.
 unsigned most_lent(const ThreadPlan& plan) {
@@ -42,6 +41,33 @@ unsigned threads_wanted(const ThreadPlan& plan, bool polls, double in_tasks, dou
   return static_cast<unsigned>(
              std::max(std::clamp(wanted, 0.0, idle_cores), plan.lent_cores > 0 ? with_lent : 0)) +
          (polls ? workers_to_lend(plan, in_tasks, in_others) : 0);
+}
+
+// A slot's start can double a front's work, so it takes the cores that the background can spare.
+unsigned helpers_wanted(const ThreadPlan& plan, unsigned for_tasks, double in_tasks, double in_others,
+                        bool is_short_of_lead) {
+  constexpr double kMostBusyWhenShort = 0.85;
+  if (plan.fronts_slabs <= plan.workers) return 0;
+  const auto needed_at = [&](double most_busy) { return std::ceil(in_others / most_busy) - plan.workers; };
+  const double spare_cores =
+      static_cast<double>(plan.io_threads - (is_short_of_lead ? plan.lent_cores : 0)) - for_tasks;
+  // If there are too few for both, windows and tasks share the threads by their work.
+  const double share =
+      std::round(plan.threads() * in_others / std::max(in_others + in_tasks, 1.0)) - plan.workers;
+  const double needed = std::min(needed_at(kMostBusyWhenShort),
+                                 std::max(share, static_cast<double>(plan.io_threads) - for_tasks));
+  const double wanted = std::max(std::min(needed_at(kMostBusyWithSpares), spare_cores), needed);
+  return static_cast<unsigned>(
+      std::clamp<double>(wanted, 0, std::min(plan.fronts_slabs - plan.workers, plan.io_threads)));
+}
+
+// It rises at once, and falls by one when it has been too high for `kept_for`.
+void follow(std::atomic<unsigned>& count, std::atomic<RunTime>& needed_at, unsigned needed, Nanos kept_for,
+            RunTime now) {
+  const unsigned had = count;
+  if (needed < had && now < needed_at.load() + kept_for) return;
+  needed_at = now;
+  if (needed != had) count = needed < had ? had - 1 : needed;
 }
 
 }  // namespace
@@ -71,17 +97,27 @@ void TaskCrew::tell(RunTime now) noexcept {
   // Births are drawn in bursts, and a lull between two frees no worker.
   const double weight = std::min(to_seconds(now - since) / to_seconds(kOthersMeanOver), 1.0);
   done_.in_others = std::lerp(done_.in_others.load(), threads_busy(done_.other_work), weight);
-  review(threads_busy(done_.task_work), done_.in_others, now);
+  const double in_tasks = threads_busy(done_.task_work);
+  done_.in_tasks = std::lerp(done_.in_tasks.load(), in_tasks, weight);
+  review(in_tasks, done_.in_others, now);
 }
 
 void TaskCrew::review(double in_tasks, double in_others, RunTime now) const noexcept {
   if (in_tasks >= kWorthAThread) done_.busy_at = now;
   const bool is_busy = in_tasks >= kWorthAThread || (done_.is_busy && now < done_.busy_at.load() + kKeptFor);
   if (is_busy != done_.is_busy) done_.is_busy = is_busy;
-  const unsigned needed = threads_wanted(plan_, nap() == Nanos{0}, in_tasks, in_others), had = wanted();
-  if (needed < had && now < done_.needed_at.load() + kKeptFor) return;
-  done_.needed_at = now;
-  if (needed != had) done_.wanted = needed < had ? had - 1 : needed;
+  const bool polls = nap() == Nanos{0};
+  const bool is_short = done_.is_short_of_lead;
+  const Nanos kept_for = is_short && borrowed_cores() > 0 ? kKeptFor / 10 : kKeptFor;
+  // A burst then gets no core of the background's.
+  if (is_short && plan_.lent_cores > 0) in_tasks = std::min(in_tasks, done_.in_tasks.load());
+  const unsigned for_tasks = threads_wanted(plan_, polls, in_tasks, in_others);
+  const unsigned helpers = polls ? helpers_wanted(plan_, std::max(for_tasks, least_for_tasks()), in_tasks,
+                                                  in_others * done_.growth, is_short)
+                                 : 0;
+  follow(done_.helpers, done_.helped_at, helpers, kept_for, now);
+  follow(done_.wanted, done_.needed_at, for_tasks, kept_for, now);
+  if (helpers > 0 && wanted() + helpers > plan_.io_threads) done_.wanted = plan_.io_threads - helpers;
 }
 
 }  // namespace skein

@@ -27,14 +27,13 @@ constexpr unsigned kMostUnsteered = 4, kGainOfSteering = 4;
 // That is a second or two of work. See journal/long-runs.md.
 constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
 constexpr unsigned kMostReplayShares = 8;
+constexpr unsigned kMostFrontSlabs = 4;
+// They only follow the flows and take the feed in. One could not keep up: see journal/a-lead-on-hosts.md.
+constexpr unsigned kWorkersBesideFront = 2;
 
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
-  const Scenario& scenario = network.scenario();
-  const double slots_per_s =
-      std::min(scenario.time.dilation / to_seconds(scenario.handover.slot) + extra_slots_per_s(network),
-               1 / to_seconds(scenario.time.epoch));
-  return 1 + static_cast<unsigned>(2 * slot_cpu_seconds(network) * slots_per_s);
+  return 1 + static_cast<unsigned>(2 * slot_cpu_seconds(network) * slots_per_s(network));
 }
 
 // The most that could be needed: if applications filled every terminal's link, and each send ran its
@@ -63,10 +62,11 @@ unsigned cores_of(const ThreadRequest& request) {
 unsigned reserved_cores(const ThreadRequest& request, unsigned cores, unsigned builders, bool has_edge) {
   const bool pinned = !request.cores.empty();
   const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
-  // Between machines, builders and applications share a quarter, or offline an eighth, with the kernel's
-  // network stack. That is cut down to twice what it was measured to take, and under half a core fits beside
-  // them.
-  unsigned network_cores = request.has_network && !pinned ? cores / (request.offline ? 8 : 4) : 0;
+  // Between machines, builders and applications share a quarter, or with no clock an eighth, with the
+  // kernel's network stack. That is cut down to twice what it was measured to take, and under half a core
+  // fits beside them.
+  const bool has_clock = !request.offline && !request.follows_front;
+  unsigned network_cores = request.has_network && !pinned ? cores / (has_clock ? 4 : 8) : 0;
   if (request.network_cores && builders + app_cores + 2 * *request.network_cores < network_cores)
     network_cores = builders + app_cores + static_cast<unsigned>(std::max(2 * *request.network_cores, 0.0));
   // Offline nothing is late, and a core of their own would be idle whenever the builders are ahead.
@@ -83,7 +83,7 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   const Cores own = pinned ? request.cores : allowed_cores();
   if (!pinned) {
     if ((request.offline && !request.has_network) || own.size() != cores_of(request)) return;
-    const bool takes_machine = may_fill || plan.threads() > own.size() / 2;
+    const bool takes_machine = may_fill || plan.is_fed_by_network || plan.threads() > own.size() / 2;
     if (!takes_machine && (!has_edge || own.size() < plan.threads() + kLeastLeft)) return;
     if (!takes_machine) plan.may_move_to = own;
   }
@@ -92,10 +92,20 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   plan.other_cores = std::move(shares.shared);
 }
 
-// Among busy applications a builder can get an eighth of a core: see journal/a-core-for-the-builder.md.
+// Workers that doze leave them time enough, which frees a core for the front.
+bool builds_beside_workers(const ThreadPlan& plan) { return plan.dozes && plan.builders < plan.workers; }
+
+// Among busy applications a builder can get a fiftieth of a core: see journal/a-core-for-the-builder.md.
 void keep_builders_cores(ThreadPlan& plan, const Network& network) {
+  if (builds_beside_workers(plan) && !plan.shares_cores()) {
+    plan.kept_cores.assign(plan.own_cores.begin(), plan.own_cores.begin() + plan.workers);
+    plan.other_cores.insert(plan.other_cores.end(), plan.kept_cores.begin(), plan.kept_cores.end());
+    for (Cores* cores : {&plan.kept_cores, &plan.other_cores}) std::ranges::sort(*cores);
+    return;
+  }
   const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
-  if (has_slow_slots && plan.may_move_to.empty() && plan.other_cores.size() >= size_t{2} * plan.builders)
+  if ((has_slow_slots || network.scenario().background.has_lead()) && plan.may_move_to.empty() &&
+      plan.other_cores.size() >= size_t{2} * plan.builders)
     plan.kept_cores.assign(plan.other_cores.end() - plan.builders, plan.other_cores.end());
 }
 
@@ -105,17 +115,26 @@ ThreadPlan ThreadPlan::of_background() const {
   ThreadPlan plan = *this;
   plan.io_threads = plan.lent_cores = 0;
   plan.own_cores.resize(std::min<size_t>(own_cores.size(), workers));
+  if (uses_builders_core) {
+    ++plan.workers;
+    plan.own_cores.insert(plan.own_cores.begin(), other_cores.back());
+  }
   plan.keeps_time = false;
   plan.name = "skein-ahead";
+  if (is_fed_by_network) plan.hurries = false;
   return plan;
 }
 
 ThreadPlan ThreadPlan::of_front() const {
   ThreadPlan plan = *this;
-  plan.workers = 1;
-  plan.io_threads = std::max(io_threads, 1U) - 1 + lent_cores;
+  plan.workers = keeps_time ? 1 : std::max(io_threads, 1U);
+  plan.dozes = plan.uses_builders_core = false;
+  plan.io_threads = std::max(io_threads, 1U) - plan.workers + lent_cores;
+  // A thread that polls for the edge runs no windows.
+  const unsigned may_run = plan.threads() - (nap == Nanos{0} && plan.io_threads > 0 ? 1 : 0);
+  plan.fronts_slabs = !keeps_time ? std::min(workers, kMostFrontSlabs) : may_run > 1 ? kMostFrontSlabs : 1;
   plan.own_cores.erase(plan.own_cores.begin(),
-                       plan.own_cores.begin() + std::ssize(of_background().own_cores));
+                       plan.own_cores.begin() + std::min<ptrdiff_t>(std::ssize(own_cores), workers));
   for (unsigned lent = 1; lent <= lent_cores; ++lent) plan.own_cores.push_back(own_cores[workers - lent]);
   return plan;
 }
@@ -144,13 +163,13 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
   const unsigned most_threads = std::max(cores > reserved ? cores - reserved : 0, at_least);
-  // A front's one worker cannot be helped, so it is spared the edge sooner.
+  // A front starts with one worker, so it is spared the edge sooner.
   const bool keeps_task_core = has_edge && (has_lead || !request.has_network) &&
                                !network.scenario().apps.empty() &&
                                most_threads >= (has_lead ? 4 : kThreadsWorthATaskCore);
   const unsigned front_threads = has_lead && !request.follows_front ? 1 : 0;
-  plan.most_workers =
-      std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U, request.most_workers);
+  plan.most_workers = std::clamp(most_threads - (keeps_task_core ? 1 : 0) - front_threads, 1U,
+                                 request.has_only_front ? kWorkersBesideFront : kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
   const auto workers_at = [&](double packets_each) {
     return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
@@ -188,8 +207,16 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
       std::min(is_heavy ? std::max(steered_threads, kMostUnsteered) : edge_threads - 1, room);
   plan.edge_shares = is_heavy ? edge_shares_for(set_aside, network.endpoints() / edge_hosts, cores) : 1;
   if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
-  const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
-  plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + front_threads), front_threads);
+  plan.is_fed_by_network = has_lead && has_edge && request.has_network;
+  plan.dozes = request.has_only_front;
+  // The network needs cores too, and takes them from whichever threads leave theirs idle.
+  const unsigned for_tasks = plan.is_fed_by_network && !pinned
+                                 ? std::min(std::max(plan.edge_shares, set_aside),
+                                            std::max(room, 2U) - (builds_beside_workers(plan) ? 0 : 1))
+                                 : std::max(plan.edge_shares, set_aside);
+  const unsigned for_front =
+      front_threads * (request.replayed_packets > 0 ? std::clamp(plan.workers / 2, 1U, kMostFrontSlabs) : 1);
+  plan.io_threads = std::max(std::min(spare, (has_tasks ? for_tasks : 0) + for_front), front_threads);
   plan.support_cores = plan.builders + std::min(plan.io_threads, (is_heavy ? for_tasks : 1) + front_threads);
 
   // Each slab adds work. Where only the mean pace counts, a few spare ones keep every thread busy. Between
@@ -200,7 +227,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   const bool has_room = plan.threads() < cores;
-  if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
+  if (!request.offline && (pinned || plan.is_fed_by_network || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
 
   plan.other_cores = request.cores;
@@ -208,11 +235,16 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
   keep_builders_cores(plan, network);
   plan.steers = edge_threads > std::clamp(plan.threads(), 2U, kMostUnsteered);
-  // Those that nap must not go ahead of whatever carries their frames.
-  plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || may_fill);
+  // Those that nap must not go ahead of whatever carries their frames. A front waits for none.
+  // One that is bound to its core may come to poll, and would then take turns with any program there.
+  const bool is_bound = is_free && !plan.shares_cores();
+  plan.hurries = !plan.own_cores.empty() && (plan.nap == Nanos{0} || is_bound || plan.is_fed_by_network);
   if (front_threads > 0 && has_edge && plan.nap == Nanos{0} && !plan.shares_cores())
     plan.lent_cores =
-        std::min(std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads, plan.workers - 1);
+        std::min(std::max(plan.threads() * 3 / 4, plan.io_threads) - plan.io_threads, plan.workers - 1);
+  // Without --cores, applications may be on that core too.
+  plan.uses_builders_core = has_lead && pinned && plan.nap == Nanos{0} && !plan.shares_cores() &&
+                            request.workers == 0 && wanted >= plan.workers + 1;
   plan.polls_if_busy = !plan.own_cores.empty() && is_free;
   return plan;
 }
@@ -220,7 +252,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 void settle_thread(const ThreadPlan& plan, unsigned number) {
   name_and_pin_thread(plan.name, plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
   name_and_pin_thread(plan.name, plan.may_move_to);
-  if (plan.hurries) hurry_thread();
+  if (plan.hurries && !plan.gives_way(number)) hurry_thread();
   if (plan.keeps_time && plan.nap > Nanos{0}) shorten_time_slice();
   ::prctl(PR_SET_TIMERSLACK, 1);
 }

@@ -29,6 +29,11 @@ class Balancer {
   // Offline under a heavy load, after every spell. Otherwise, if some host is short of time or holds the
   // others up. `working` are those of `hosts` with satellites.
   std::optional<Advice> take_advice(HostSet hosts, HostSet working);
+  // For the first cut of the run, which is due before any advice. Empty if the rehearsal's are no worse.
+  std::vector<double> first_speeds(HostSet working) const {
+    const bool are_sound = circumstances_.moves_freely() && !circumstances_.share_a_machine && !coming_move_;
+    return are_sound ? meter_.first_speeds(working) : std::vector<double>{};
+  }
 
  private:
   void follow(const Pace& pace, std::span<const double> measured, HostSet working);

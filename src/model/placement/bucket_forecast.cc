@@ -57,6 +57,7 @@ void BucketForecast::update(const Slot& slot, RunTime start, RunTime end) {
 
   offers_.assign(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())), {});
   passages_.clear();
+  hops_per_s_ = 0;
   has_forks_ = slot.routes.forks != nullptr;
   const auto pass = [&](const FlowStep& step, uint32_t bucket) {
     const Offer& more = offer_of_sample_[step.sample];
@@ -66,21 +67,10 @@ void BucketForecast::update(const Slot& slot, RunTime start, RunTime end) {
   };
   walk_flows(network_, slot, samples_, [&](const FlowStep& step) {
     if (!is_sending_[samples_[step.sample].flow.entry]) return;
+    hops_per_s_ += samples_[step.sample].packets_per_s;
     if (network_.is_satellite(step.at)) pass(step, index_of(step.at));
     if (step.link != kNoSuchLink) pass(step, bucket_of_link(network_, step.link));
   });
-}
-
-double BucketForecast::hops_through(std::span<const uint8_t> is_chosen, bool to_ends) const {
-  to_ends |= has_forks_;
-  std::vector<uint32_t> counted(samples_.size());  // Each one's hops before this have been, or 0 if none.
-  double sum = 0;
-  for (const auto& [sample, bucket, hop] : passages_) {
-    if (is_chosen[bucket] == 0 && (!to_ends || counted[sample] == 0)) continue;
-    const uint32_t before = std::exchange(counted[sample], hop + 1);
-    sum += samples_[sample].packets_per_s * (before == 0 ? 1 : hop + 1 - before);
-  }
-  return sum;
 }
 
 }  // namespace skein

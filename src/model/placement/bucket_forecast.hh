@@ -36,9 +36,10 @@ class BucketForecast {
   };
   std::span<const Passage> passages() const { return passages_; }
   size_t samples() const { return samples_.size(); }
-  // The hops that packets take in a second from the first of these buckets on their way to the last. With
-  // `to_ends`, or where routes fork, it is to the way's end.
-  double hops_through(std::span<const uint8_t> is_chosen, bool to_ends = false) const;
+  double packets_per_s(uint32_t sample) const { return samples_[sample].packets_per_s; }
+  double bps(uint32_t sample) const { return offer_of_sample_[sample].bps; }
+  double hops_per_s() const { return hops_per_s_; }  // Of all the flows.
+  bool has_forks() const { return has_forks_; }
 
  private:
   const Network& network_;
@@ -48,6 +49,7 @@ class BucketForecast {
 
   uint32_t slot_number_ = UINT32_MAX;
   bool has_forks_ = false;
+  double hops_per_s_ = 0;
   std::vector<bool> is_sending_;  // For each entry.
   std::vector<Offer> offers_;
   std::vector<Passage> passages_;

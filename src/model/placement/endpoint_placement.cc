@@ -3,26 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <map>
 #include <numeric>
 
 #include "base/errors.hh"
+#include "model/scenario/named_pairs.hh"
 
 namespace skein {
 namespace {
-
-// The runs of characters that a host name may have.
-std::vector<std::string_view> words_of(std::string_view command) {
-  const auto fits = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
-  std::vector<std::string_view> words;
-  for (std::string_view::iterator end = command.begin(); end != command.end();) {
-    const std::string_view::iterator start = std::find_if(end, command.end(), fits);
-    end = std::find_if_not(start, command.end(), fits);
-    words.emplace_back(start, end);
-  }
-  return words;
-}
 
 // A command that many endpoints run says less about any of them, and may only hold a name by chance, as
 // `irtt server` does.
@@ -51,7 +39,7 @@ std::vector<size_t> group_talkers(const Scenario& scenario, size_t hosts) {
   std::iota(group_of.begin(), group_of.end(), 0);
   for (const App* app : most_telling_first(scenario.apps)) {
     if (!may_go_anywhere(scenario.endpoints[app->endpoint])) continue;
-    const std::string script = app->exports + app->command;
+    const std::string script = app->exports + command_with_index(scenario, *app);
     for (const std::string_view word : words_of(script)) {
       const auto named = movable.find(word);
       if (named == movable.end()) continue;

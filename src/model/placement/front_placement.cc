@@ -33,4 +33,9 @@ std::optional<HostId> place_front(const Scenario& scenario, std::span<const std:
       .value_or(static_cast<HostId>(chosen == powers.end() ? 0 : chosen - powers.begin()));
 }
 
+bool front_rests(const Scenario& scenario, size_t hosts, bool is_light) {
+  constexpr size_t kHostsToSpareOne = 4;
+  return !scenario.endpoints.empty() && hosts >= (is_light ? 2 : kHostsToSpareOne);
+}
+
 }  // namespace skein

@@ -18,4 +18,7 @@ std::optional<HostId> host_asked_for_front(const Scenario& scenario, std::span<c
 std::optional<HostId> place_front(const Scenario& scenario, std::span<const std::string> host_names,
                                   std::span<const HostPower> powers);
 
+// Whether that host gets no satellites, in real time on several machines.
+bool front_rests(const Scenario& scenario, size_t hosts, bool is_light);
+
 }  // namespace skein

@@ -77,6 +77,18 @@ std::optional<Pace> PaceMeter::take(HostSet hosts, HostSet pacemakers) {
   return pace;
 }
 
+std::vector<double> PaceMeter::first_speeds(HostSet hosts) const {
+  if (moments_.size() > kFewestSpells || from_ > RunTime{}) return {};
+  std::vector<double> speeds(latest_.size());
+  for (const HostId host : hosts_in(hosts)) {
+    const Effort& effort = latest_[index_of(host)];
+    const Nanos needed = time_needed({}, effort);
+    if (effort.span < 2 * spell_ || effort.work <= 0 || needed <= Nanos{0}) return {};
+    speeds[index_of(host)] = effort.work / to_seconds(needed);
+  }
+  return speeds;
+}
+
 // A heavy slot does not make a host seem slow, since its time is taken for each piece of work.
 Pace::Host PaceMeter::pace_of(size_t host) const {
   const auto usual = [&](const auto& measure) {

@@ -53,6 +53,9 @@ class PaceMeter {
   // Of these hosts, if all have finished one more spell, and there are enough. Only those in `pacemakers`
   // count for the drift.
   std::optional<Pace> take(HostSet hosts, HostSet pacemakers);
+  // Each host's work in a second of its threads' time since the run's start, and 0 for the others. Empty
+  // until all of `hosts` have worked for two spells, and once there is a Pace.
+  std::vector<double> first_speeds(HostSet hosts) const;
 
  private:
   using Moment = std::vector<Effort>;  // Each host's.

@@ -1,6 +1,7 @@
 #include "model/placement/pair_paths.hh"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <set>
 #include <tuple>
@@ -15,6 +16,9 @@ namespace {
 
 // Where routes fork, a pair's way is that of so many flows.
 constexpr uint64_t kFlowsOfPair = 32;
+// A transfer has left slow start by then, in which it sends up to so many times what its receiver takes.
+constexpr Nanos kTimeToPeak = std::chrono::seconds{3};
+constexpr float kOvershoot = 3;
 
 double most_bps_of_link(const Network& network, const Epoch& epoch, NodeId endpoint, Direction direction) {
   if (network.is_server(endpoint)) return std::numeric_limits<float>::max();
@@ -37,9 +41,10 @@ PairPaths::Way& PairPaths::add(TalkingPair pair) {
   return place->second;
 }
 
-void PairPaths::see(PairRate seen) {
-  float& bps = add(seen.pair).seen_bps;
-  bps = std::max(bps, seen.bps);
+void PairPaths::see(PairRate seen, RunTime now) {
+  Way& way = add(seen.pair);
+  way.seen_bps = std::max(way.seen_bps, seen.bps);
+  way.guessed_until = std::min(way.guessed_until, now + kTimeToPeak);
 }
 
 void PairPaths::update(const Epoch& epoch) {
@@ -51,13 +56,17 @@ void PairPaths::update(const Epoch& epoch) {
   }
   added_.clear();
   if (epoch.start < slot.start_without_moves + kLongestFlight) return;
-  for (auto& [pair, way] : ways_) way.buckets.resize(way.without_detours);
+  for (auto& [pair, way] : ways_) {
+    way.buckets.resize(way.without_detours);
+    way.walks.resize(way.walks_without_detours);
+  }
 }
 
 void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
   if (network_.meet_on_ground(pair.from, pair.to)) return;
   const std::vector<NodeId> routers_before = std::exchange(way.routers, {});
   way.buckets.clear();
+  way.walks.clear();
   const auto walk_from = [&](NodeId first, std::vector<NodeId>& passed) {
     for (uint64_t flow = 0; flow < (slot.routes.forks == nullptr ? 1 : kFlowsOfPair); ++flow) {
       const RouteWalk walk = walk_route(network_, slot, first, pair.to, SplitKey{flow});
@@ -66,11 +75,13 @@ void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
         if (network_.is_satellite(router)) add_once(way.buckets, index_of(router));
       }
       for (const uint32_t link : walk.links) add_once(way.buckets, bucket_of_link(network_, link));
+      add_once(way.walks, walk.links);
     }
   };
   if (const NodeId first = first_router(network_, slot, pair.from, pair.to); first != kNoNode)
     walk_from(first, way.routers);
   way.without_detours = way.buckets.size();
+  way.walks_without_detours = way.walks.size();
   std::vector<NodeId> passed = way.routers;
   for (const NodeId router : routers_before) {
     if (std::ranges::find(passed, router) == passed.end()) walk_from(router, passed);
@@ -79,18 +90,23 @@ void PairPaths::find_way(const Slot& slot, TalkingPair pair, Way& way) const {
 
 std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
   std::vector<float> sums(bucket_of_link(network_, static_cast<uint32_t>(epoch.slot->links.size())));
+  std::vector<float> guesses(sums.size());
   // An endpoint's link counts once at a bucket, however many of its pairs pass there.
   std::set<std::tuple<NodeId, Direction, uint32_t>> counted;
   for (const auto& [pair, way] : ways_) {
     const auto [end, direction] = network_.is_server(pair.from) ? std::pair{pair.to, Direction::kDown}
                                                                 : std::pair{pair.from, Direction::kUp};
-    const auto link_bps =
-        way.is_listed ? static_cast<float>(most_bps_of_link(network_, epoch, end, direction)) : 0;
+    const auto link_bps = static_cast<float>(most_bps_of_link(network_, epoch, end, direction));
+    const float listed_bps = way.is_listed ? link_bps : 0, own_bps = std::max(way.seen_bps, listed_bps);
+    const float guessed_bps =
+        epoch.start >= way.guessed_until ? 0 : link_bps * (direction == Direction::kDown ? kOvershoot : 1);
     for (const uint32_t bucket : way.buckets) {
       if (way.is_listed && counted.insert({end, direction, bucket}).second) sums[bucket] += link_bps;
-      sums[bucket] += std::max(way.seen_bps - link_bps, 0.0F);
+      sums[bucket] += own_bps - listed_bps;
+      guesses[bucket] = std::max(guesses[bucket], guessed_bps - own_bps);
     }
   }
+  std::ranges::transform(sums, guesses, sums.begin(), std::plus{});
   return sums;
 }
 

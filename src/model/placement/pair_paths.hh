@@ -28,15 +28,19 @@ class PairPaths {
     std::vector<NodeId> routers;    // On its routes in this slot.
     std::vector<uint32_t> buckets;  // Those routes', and then the detours'. None is there twice.
     size_t without_detours = 0;
+    std::vector<std::vector<uint32_t>> walks;  // The links of each route in order, and then each detour's.
+    size_t walks_without_detours = 0;
     bool is_listed = false;
     float seen_bps = 0;
+    RunTime guessed_until{};  // Until then, too little of it has been seen to go by.
   };
 
   explicit PairPaths(const Network& network) : network_(network) {}
 
-  // With either, it has a way from the next update() on.
+  // With any of these, it has a way from the next update() on.
   void list(TalkingPair pair) { add(pair).is_listed = true; }
-  void see(PairRate seen);
+  void expect(TalkingPair pair) { add(pair).guessed_until = kNever; }
+  void see(PairRate seen, RunTime now);
   // Epochs come in order. Early in a slot, the packets that were on the last slot's routes go on from
   // wherever they are: those are the detours.
   void update(const Epoch& epoch);
@@ -44,7 +48,7 @@ class PairPaths {
   const std::map<TalkingPair, Way>& ways() const { return ways_; }
   // For each bucket, the rate that it must spare for the pairs. A listed one may fill its sender's link
   // at any time, or its receiver's if the sender is a server. Any may send as much again as it has been seen
-  // to.
+  // to. Of the expected ones that have yet to be measured, one at a time may fill such a link.
   std::vector<float> most_bps(const Epoch& epoch) const;
 
  private:

@@ -78,10 +78,8 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
 
   constexpr unsigned kMostThreads = 8;
   placement.speeds = speeds;
-  placement.surveyed = slots_to_survey(
-      network, demand, RunTime{},
-      is_cut_again && !is_light(demand) && may_be_cut_again(network.scenario().background) ? kBetweenCuts
-                                                                                           : Nanos::max());
+  placement.surveyed = slots_to_survey(network, demand, RunTime{},
+                                       is_cut_again && !is_light(demand) ? kBetweenCuts : Nanos::max());
   const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, placement.surveyed,
                                            std::min(usable_cores(), kMostThreads));
   ChosenCut cut = choose_cut(survey, working_speeds, strain_of(network, demand, powers, total));

@@ -12,11 +12,6 @@ namespace skein {
 // Offline, a cut is made for about this much of the run or of the wall clock, whichever lasts longer.
 inline constexpr Nanos kBetweenCuts = std::chrono::milliseconds{1500};
 
-// With slack a move gives links a burst or a gap, and under a lead real packets could meet that.
-inline bool may_be_cut_again(const Background& background) {
-  return !background.has_slack() || !background.has_lead();
-}
-
 // When the cut that follows one at `last` should hold: at a regular slot's start, unless that is far off. The
 // run goes at `rate` times the clock's pace, and nothing can move before `soonest`.
 RunTime next_cut_time(const Network& network, RunTime last, RunTime soonest, double rate);

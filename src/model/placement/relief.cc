@@ -66,7 +66,13 @@ class Relief {
 
  private:
   double stalled(HostId host) const { return pace_.hosts[index_of(host)].stalled; }
-  double stolen(HostId host) const { return pace_.hosts[index_of(host)].stolen_cores; }
+  // Slack hides a hypervisor's short spells, and a cut by speed allows for their sum. But such a cut waits
+  // for a slot's start, which is too long for a host that is far slower.
+  double stolen(HostId host) const {
+    const bool is_allowed_for = circumstances_.has_slack && circumstances_.moves_freely() &&
+                                2 * speed(host) >= std::ranges::max(speeds_);
+    return is_allowed_for ? 0 : pace_.hosts[index_of(host)].stolen_cores;
+  }
   double speed(HostId host) const { return speeds_[index_of(host)]; }
 
   double running(HostSet hosts) const {

@@ -20,6 +20,7 @@ struct Circumstances {
   bool share_a_machine = false;
   // On the very same cores, which host stalls in the second of a rehearsal is chance.
   bool ignores_stalls = false;
+  bool has_slack = false;
 };
 
 struct Laggard {

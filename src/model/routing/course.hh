@@ -30,6 +30,7 @@ class Course {
 
   constexpr void mark_real() { word_ |= kReal; }
   constexpr void mark_oversize() { word_ |= kOversize; }
+  constexpr void clear_oversize() { word_ &= ~kOversize; }
   constexpr void count_hop() { word_ += uint64_t{1} << kHopsAt; }
   constexpr void set_hops(uint32_t count) { word_ += (uint64_t{count} - hops()) << kHopsAt; }
   constexpr void move_to(NodeId router) { word_ = (word_ & ~kMaxIndex) | index_of(router); }

@@ -20,6 +20,8 @@ inline constexpr uint32_t kMaxPops = 250;
 inline constexpr uint32_t kMaxShells = 250;
 inline constexpr uint32_t kMaxTerminalGroups = 4'000;
 inline constexpr uint32_t kMaxTrafficEntries = 4'000;
+inline constexpr uint32_t kMaxDemands = 16'000'000;  // In all matrices together.
+inline constexpr uint32_t kMaxFlowsOfTerminal = 400'000;
 inline constexpr uint32_t kMaxPacketSizes = 250;  // In one traffic entry.
 inline constexpr uint32_t kMaxCells = 1'000;
 // The users that are in no cell are dealt among so many, at most.

@@ -236,6 +236,15 @@ double read_rate(Section& section, std::string_view key, const Range& range, dou
   return rate_bps;
 }
 
+double read_rate_scale(Section& section, double scale) {
+  constexpr double kMost = 1e9;
+  const double both =
+      scale * (section.has("rate_scale") ? section.number("rate_scale", 1 / kMost, kMost) : 1);
+  if (both < 1 / kMost || both > kMost) section.refuse("rate_scale", "with --scale this is too far from 1");
+  if (scale != 1) section.resolve("rate_scale", fmt::to_string(both));
+  return both;
+}
+
 QueueLimit read_queue(Section& section, std::string_view key, bool allows_packets,
                       std::string_view fallback) {
   const bool is_text = section.has_text(key) || (!section.has(key) && !fallback.empty());

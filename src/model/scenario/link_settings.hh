@@ -9,6 +9,9 @@ namespace skein {
 // Multiplied by `scale`, in the resolved scenario too.
 double read_rate(Section& section, std::string_view key, const Range& range, double scale,
                  std::string_view fallback = {});
+// The section's `rate_scale`, times `scale`. Files are stored as they are, so the resolved scenario keeps
+// there what --scale does to their rates.
+double read_rate_scale(Section& section, double scale);
 inline constexpr Range kLinkRates{Dimension::kRate, "1 kbit/s", "100 Tbit/s"};
 
 QueueLimit read_queue(Section& section, std::string_view key, bool allows_packets,

@@ -12,22 +12,17 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/orbit/screening.hh"
-#include "model/scenario/heading.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/quantity_column.hh"
 
 namespace skein {
 namespace {
 
 enum LinkColumn : uint8_t { kEndA, kEndB, kLinkAt, kLinkUntil, kLinkRate, kLinkLoss, kLinkColumns };
 
-struct LinkHeadings {
-  Words names;
-  Range range{};
-};
-
-const std::array<LinkHeadings, kLinkColumns>& link_headings() {
+const std::array<QuantityHeadings, kLinkColumns>& link_headings() {
   constexpr Range kPlanTimes{Dimension::kTime, "0 s", "365 d"};
-  static const std::array<LinkHeadings, kLinkColumns> all{
+  static const std::array<QuantityHeadings, kLinkColumns> all{
       {{{"a", "satellite_a", "sat_a", "satellite1", "sat1", "source", "src", "from"}},
        {{"b", "satellite_b", "sat_b", "satellite2", "sat2", "target", "destination", "dst", "to"}},
        {{"at", "start", "start_time", "time", "from"}, kPlanTimes},
@@ -35,13 +30,6 @@ const std::array<LinkHeadings, kLinkColumns>& link_headings() {
        {{"rate", "bandwidth", "capacity"}, kLinkRates},
        {{"loss"}, {Dimension::kFraction, "0 %", "100 %"}}}};
   return all;
-}
-
-std::optional<Heading> match_link_heading(std::string_view heading, size_t column) {
-  for (const std::string_view name : link_headings()[column].names) {
-    if (const auto found = read_heading(heading, name, link_headings()[column].range)) return found;
-  }
-  return std::nullopt;
 }
 
 std::vector<size_t> places_of_end(size_t end, std::span<const std::string> headings) {
@@ -53,7 +41,7 @@ std::vector<std::string> without_times(std::span<const std::string> headings) {
   std::vector<std::string> rest{headings.begin(), headings.end()};
   for (std::string& heading : rest) {
     for (const LinkColumn column : {kLinkAt, kLinkUntil})
-      if (match_link_heading(heading, column).value_or(Heading{}).unit) heading.clear();
+      if (link_headings()[column].match(heading).value_or(Heading{}).unit) heading.clear();
   }
   return rest;
 }
@@ -73,10 +61,7 @@ std::vector<size_t> places_of_satellite(InputFile& file, size_t end, std::span<c
 // With no unit, `from` and `to` are times if other columns name the satellites.
 std::vector<size_t> places_of_quantity(InputFile& file, size_t column,
                                        std::span<const std::string> headings) {
-  std::vector<size_t> places;
-  for (size_t place = 0; place < headings.size(); ++place) {
-    if (match_link_heading(headings[place], column)) places.push_back(place);
-  }
+  std::vector<size_t> places = link_headings()[column].places_in(headings);
   for (const LinkColumn end : {kEndA, kEndB}) {
     for (const size_t taken : places_of_satellite(file, end, headings)) std::erase(places, taken);
   }
@@ -114,13 +99,7 @@ class LinkTableReader {
       : file_(file),
         numbered_(numbered),
         has_header_(has_header),
-        rows_(file, link_columns(file, has_header)) {
-    for (size_t column = kLinkAt; column < kLinkColumns; ++column) {
-      const Range& range = link_headings()[column].range;
-      limits_[column] = {parse_quantity(range.least).value().value, parse_quantity(range.most).value().value};
-      if (rows_.has(column)) units_[column] = unit_of(column);
-    }
-  }
+        rows_(file, link_columns(file, has_header)) {}
 
   LinkTable read() {
     constexpr size_t kMostRows = 4'000'000;
@@ -135,15 +114,7 @@ class LinkTableReader {
   }
 
  private:
-  std::optional<Quantity> unit_of(size_t column) const {
-    const Dimension dimension = link_headings()[column].range.dimension;
-    const Heading heading = match_link_heading(rows_.heading(column), column).value_or(Heading{});
-    if (!heading.is_clear) {
-      throw InputError(fmt::format("{}: the unit in {} is unknown, or there are two; write {}", file_.name,
-                                   excerpt(rows_.heading(column)), how_to_write(dimension)));
-    }
-    return !heading.unit && dimension == Dimension::kFraction ? Quantity{1, dimension} : heading.unit;
-  }
+  QuantityColumn column(LinkColumn which) { return {file_, rows_, which, link_headings()[which]}; }
 
   LinkTable::Row read_row() {
     if (!has_header_ && !rows_.text_at(2).empty())
@@ -151,11 +122,11 @@ class LinkTableReader {
           "this has more than two satellites; start the file with a header like a,b,at,until,rate,loss");
     LinkTable::Row row{satellite(kEndA), satellite(kEndB), rows_.line()};
     if (row.a == row.b) rows_.fail(fmt::format("this links {} to itself", excerpt(table_.names[row.a])));
-    if (const auto at = value(kLinkAt)) row.at = run_time(std::llround(*at));
-    if (const auto until = value(kLinkUntil)) row.until = run_time(std::llround(*until));
+    if (const auto at = at_.value()) row.at = run_time(std::llround(*at));
+    if (const auto until = until_.value()) row.until = run_time(std::llround(*until));
     if (row.until <= row.at) rows_.fail("this link ends no later than it starts");
-    row.rate_bps = value(kLinkRate).value_or(0);
-    row.loss = value(kLinkLoss).value_or(0);
+    row.rate_bps = rate_.value().value_or(0);
+    row.loss = loss_.value().value_or(0);
     return row;
   }
 
@@ -174,29 +145,12 @@ class LinkTableReader {
     return entry->second;
   }
 
-  std::optional<double> value(size_t column) {
-    const std::string_view text = rows_.text(column);
-    if (text.empty()) return std::nullopt;
-    const Range& range = link_headings()[column].range;
-    std::optional<Quantity> quantity = parse_quantity(text);
-    if (const std::optional<Quantity>& unit = units_[column]; !quantity && unit)
-      quantity = Quantity{rows_.number(column) * unit->value, unit->dimension};
-    if (!quantity || quantity->dimension != range.dimension) {
-      rows_.fail(why_no_quantity(text, rows_.heading(column), units_[column], range.dimension));
-    }
-    if (quantity->value < limits_[column].first || quantity->value > limits_[column].second) {
-      rows_.fail(fmt::format("{} under {} is not from {} to {}; check its unit", excerpt(text),
-                             excerpt(rows_.heading(column)), range.least, range.most));
-    }
-    return quantity->value;
-  }
-
   InputFile& file_;
   std::span<const std::string> numbered_;
   bool has_header_;
   CsvReader rows_;
-  std::array<std::optional<Quantity>, kLinkColumns> units_;
-  std::array<std::pair<double, double>, kLinkColumns> limits_;
+  const QuantityColumn at_ = column(kLinkAt), until_ = column(kLinkUntil), rate_ = column(kLinkRate),
+                       loss_ = column(kLinkLoss);
   LinkTable table_{file_.name};
   std::unordered_map<std::string, uint32_t> place_of_;
 };

@@ -39,7 +39,13 @@ void warn_of_late_starts(Reading& reading) {
     }
   };
   warn("apps", scenario.apps, [&](const App& app) { return RunTime{app.start} >= end; });
-  warn("traffic", scenario.traffic, [&](const Traffic& traffic) { return traffic.start >= end; });
+  // An entry with a matrix has its earliest span of time there, and the others after the last entry.
+  const size_t listed =
+      scenario.traffic.empty()
+          ? 0
+          : std::ranges::max_element(scenario.traffic, {}, &Traffic::listed_as)->listed_as + 1;
+  warn("traffic", std::span{scenario.traffic}.first(listed),
+       [&](const Traffic& traffic) { return traffic.start >= end; });
   warn("events", scenario.events, [&](const Event& event) { return event.at >= end; });
 }
 
@@ -80,11 +86,29 @@ void warn_of_slowed_links(Reading& reading) {
                   scale, slowest_bps / 1e6, 100 * std::min(real_bps / slowest_bps, 1.0)));
 }
 
-void read_record(Section& section, Scenario& scenario) {
+// The verdict bounds the error of a sample or of slack over all packets, so one demand's could be any size.
+bool records_demands(Reading& reading, Section& record) {
+  const Scenario& scenario = reading.scenario;
+  const bool has_matrix =
+      std::ranges::any_of(scenario.traffic, [](const Traffic& one) { return one.matrix != nullptr; });
+  if (!(record.has("demands") ? record.flag("demands", false) : has_matrix) || scenario.demands == 0)
+    return false;
+  if (scenario.background.sample == 1 && !scenario.background.has_slack()) return true;
+  const std::string cause = fmt::format("{} can put one demand's figures far out",
+                                        scenario.background.has_slack() ? "slack" : "a sample");
+  if (record.has("demands"))
+    record.refuse("demands", cause + "; run without it, or set record.demands = false");
+  reading.warn("the result has no demands.csv, because " + cause);
+  return false;
+}
+
+void read_record(Reading& reading, Section& section) {
+  Scenario& scenario = reading.scenario;
   scenario.record_hops = section.flag("hops", false);
   scenario.record_buckets = section.flag("buckets", false);
   scenario.record_pcap = section.flag("pcap", false);
   scenario.control.records_loads = section.has("loads") && section.flag("loads", false);
+  scenario.record_demands = records_demands(reading, section);
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,
@@ -108,6 +132,8 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           "pops",     "fibre",     "host_timeout", "routing",  "scaled_by", "background"}};
   Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
   reading.variables = std::move(uses);
+  reading.has_real_packets = overrides.has_real_packets;
+  reading.digest_of_image = overrides.digest_of_image;
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   reading.scenario.waivers = waivers_of(reading.scenario.format);
@@ -117,7 +143,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           read_traffic, size_least_queues, read_background, prepare_sample, read_events,
                           read_route_tables, read_changes, read_routing})
     step(reading);
-  read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
+  read_record(reading, top.table("record", {"hops", "buckets", "loads", "demands", "pcap"}));
   check_lead(reading);
   check_slack(reading);
   read_study(reading);

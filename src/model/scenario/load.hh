@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/scenario/app_image.hh"
 #include "model/scenario/scenario.hh"
 
 namespace skein {
@@ -25,6 +26,10 @@ struct Overrides {
   std::string congestion_control;
   // Keys of [background] that have options of their own, such as --sample. They count as the last `sets`.
   std::map<std::string, std::string> background;
+  // If not, a sample that lists no pairs is given an empty list.
+  bool has_real_packets = true;
+  // Given if applications are to run. Otherwise no image is opened.
+  DigestOfImage digest_of_image;
 };
 
 struct LoadedScenario {

@@ -133,6 +133,7 @@ std::vector<FormatStep> format_steps(int own) {
         {kLossTakesTerminalsQueues, ""},
         {kLogsAsStated, "its holes are guessed from its pace, and its times are those of sending" + kept}},
        {"seq", "seqno"}},
+      {12, {}, {{kLikelyPairs, ""}}},
   };
 }
 

@@ -36,6 +36,11 @@ Cities read_cities() {
   return cities;
 }
 
+const Cities& all_cities() {
+  static const Cities cities = read_cities();
+  return cities;
+}
+
 }  // namespace
 
 std::optional<std::string_view> find_preset(std::string_view name, std::string_view extension) {
@@ -51,11 +56,16 @@ std::vector<std::string_view> preset_names(std::string_view extension) {
   return names;
 }
 
+std::optional<LatLon> place_of_city(std::string_view name) {
+  const auto found = all_cities().by_spelling.find(lower_case(trimmed(name)));
+  return found == all_cities().by_spelling.end() ? std::nullopt : std::optional{found->second};
+}
+
+const std::vector<std::string>& city_names() { return all_cities().names; }
+
 LatLon find_city(std::string_view name) {
-  static const Cities cities = read_cities();
-  const auto found = cities.by_spelling.find(lower_case(trimmed(name)));
-  if (found != cities.by_spelling.end()) return found->second;
-  const std::vector<std::string_view> names{cities.names.begin(), cities.names.end()};
+  if (const std::optional<LatLon> place = place_of_city(name)) return *place;
+  const std::vector<std::string_view> names{city_names().begin(), city_names().end()};
   throw InputError(fmt::format("no city is called {}; give lat and lon instead, or {}", excerpt(name),
                                suggest(name, names)));
 }

@@ -19,5 +19,9 @@ std::vector<std::string_view> preset_names(std::string_view extension);
 // Finds "Paris", "Paris, France" or "Paris, FR", in any letter case; of several, the most populous. Throws
 // InputError, without a place in a file, if there is none.
 LatLon find_city(std::string_view name);
+// The same, but nothing if there is none.
+std::optional<LatLon> place_of_city(std::string_view name);
+// The most populous first.
+const std::vector<std::string>& city_names();
 
 }  // namespace skein

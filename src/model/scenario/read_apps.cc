@@ -7,6 +7,7 @@
 #include "model/scenario/devices.hh"
 #include "model/scenario/environment.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/read_image.hh"
 #include "model/scenario/read_inputs.hh"
 #include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
@@ -19,8 +20,8 @@ constexpr size_t kLongestCommand = 131'071;  // What Linux allows one argument, 
 constexpr size_t kMostNamedMeasures = 100;
 constexpr size_t kMostEndingApps = 1000;  // Hosts keep telling each other which of them have ended.
 
-// Returns shell commands that set the variables.
-std::string read_env(Section& section) {
+// Returns shell commands that set the variables. An image gets them as they are.
+std::string read_env(Section& section, AppImage* image) {
   const toml::table* const env = section.free_table("env");
   if (env == nullptr) return "";
   std::string exports;
@@ -28,6 +29,8 @@ std::string read_env(Section& section) {
   for (const auto& [name, value] : *env) {
     check_variable(name.str(), value);
     exports += export_command(name.str(), variable_text(value));
+    if (image != nullptr)
+      image->environment.push_back(fmt::format("{}={}", name.str(), variable_text(value)));
     resolved.push_back(fmt::format("{} = {}", name.str(), toml_string(variable_text(value))));
   }
   section.resolve("env", fmt::format("{{ {} }}", fmt::join(resolved, ", ")));
@@ -73,10 +76,19 @@ DevicePlace read_endpoint_of_app(const Reading& reading, const Section& section,
   return {endpoint};
 }
 
-App read_command(Section& section) {
-  App app{.command = section.text("command")};
-  if (trimmed(app.command).empty()) section.refuse("command", "this is empty; write a command for sh -c");
-  app.exports = read_env(section);
+App read_command(const Reading& reading, Section& section) {
+  section.forbid({"cpu", "memory"},
+                 "skein cannot limit this, since it makes no cgroups; remove it, or start skein in a cgroup "
+                 "that has the limit for the whole run");
+  const std::shared_ptr<AppImage> image = read_image(section, reading.digest_of_image);
+  App app{.image = image};
+  if (image && image->uses_entry_point) {
+    if (image->arguments) app.command = fmt::to_string(fmt::join(*image->arguments, " "));
+  } else {
+    app.command = section.text("command");
+    if (trimmed(app.command).empty()) section.refuse("command", "this is empty; write a command for sh -c");
+  }
+  app.exports = read_env(section, image.get());
   if (app.exports.size() + app.command.size() > kLongestCommand)
     section.refuse("command", "this is too long for sh -c; put it in a script");
   app.inputs = read_program_inputs(section);
@@ -125,13 +137,16 @@ void read_apps(Reading& reading) {
   Names names{"application"};
   const std::map<std::string, DevicePlace> devices = devices_by_name(reading.scenario);
   std::vector<std::string> entries;
-  const std::vector<Section*> sections = reading.top.tables(
-      "apps", {"on", "command", "start", "name", "env", "inputs", "measures", "status_counts"}, kMaxApps);
+  const std::vector<Section*> sections =
+      reading.top.tables("apps",
+                         {"on", "command", "start", "name", "env", "inputs", "measures", "status_counts",
+                          "image", "image_digest", "args", "user", "cpu", "memory"},
+                         kMaxApps);
   for (size_t index = 0; index < sections.size(); ++index) {
     Section& section = *sections[index];
     const std::string given = section.has("name") ? read_name(section, "name", NameUse::kPathPart) : "";
     const auto [on, is_single] = read_endpoint_names(reading, section, "on");
-    const App app = read_command(section);
+    const App app = read_command(reading, section);
     const std::vector<Nanos> starts = read_starts(section, on.size());
     const bool status_counts = section.has("status_counts") && section.flag("status_counts", false);
     if (apps.size() + on.size() > kMaxApps) {
@@ -145,6 +160,7 @@ void read_apps(Reading& reading) {
                                                            : read_endpoint_of_app(reading, section, endpoint);
       apps.push_back({name, place.endpoint, app.command, start, app.exports, app.inputs, app.measures});
       apps.back().status_counts = status_counts;
+      apps.back().image = app.image;
       entries.push_back(given);
       apps.back().device = place.device;
       if (name.starts_with(kGuestPrefix) && (reading.endpoints.find(name.substr(kGuestPrefix.size())) ||

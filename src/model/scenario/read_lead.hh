@@ -7,9 +7,8 @@
 
 namespace skein {
 
-// The keys of [background] that concern a lead.
+// The key `lead` of [background].
 void read_lead(Section& section, Background& background);
-void read_talking_pairs(Reading& reading, Section& section);
 // What a lead would get wrong in the scenario, if anything.
 std::optional<std::string_view> why_no_lead(const Scenario& scenario);
 // Refuses that. Call it once all else is read.

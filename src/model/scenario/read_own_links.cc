@@ -9,17 +9,6 @@
 namespace skein {
 namespace {
 
-// Files are stored as they are, so the resolved scenario keeps what --scale does to their rates.
-double read_rate_scale(const Reading& reading, Section& isl) {
-  constexpr double kMost = 1e9;
-  double scale = isl.has("rate_scale") ? isl.number("rate_scale", 1 / kMost, kMost) : 1;
-  if (reading.scale == 1 || reading.link_tables.empty()) return scale;
-  scale *= reading.scale;
-  if (scale < 1 / kMost || scale > kMost) isl.refuse("rate_scale", "with --scale this is too far from 1");
-  isl.resolve("rate_scale", fmt::to_string(scale));
-  return scale;
-}
-
 void scale_rates(LinkTable& table, double scale, Scenario& scenario) {
   const BucketSpec& usual = scenario.isl;
   const auto bytes = static_cast<double>(
@@ -65,7 +54,7 @@ void read_own_links(Reading& reading, Section& isl) {
     for (ShellSpec& shell : scenario.shells) shell.has_isl = false;
   }
   if (isl.has("links")) read_link_table(reading, isl, "links", scenario.shells);
-  const double scale = read_rate_scale(reading, isl);
+  const double scale = read_rate_scale(isl, reading.link_tables.empty() ? 1 : reading.scale);
   for (LinkTable& table : reading.link_tables) {
     scale_rates(table, scale, scenario);
     scenario.own_links.tables.push_back(std::make_shared<const LinkTable>(std::move(table)));

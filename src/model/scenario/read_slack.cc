@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/errors.hh"
 #include "model/scenario/changes.hh"
 #include "model/scenario/limits.hh"
 
@@ -53,6 +54,13 @@ void check_slack(Reading& reading) {
   refuse_if(scenario.control.has_controller(), "would make a controller see its own changes late");
   // The cuts name every host to the end.
   if (!scenario.background.cuts.empty()) scenario.stop_on_host_loss = true;
+}
+
+void check_slack_with_real_packets(const Background& background) {
+  if (!background.has_slack() || background.has_lead()) return;
+  throw InputError(
+      "background.slack parks only synthetic packets, and real ones would keep the hosts in step; add "
+      "background.lead, or run with --offline and no --packets");
 }
 
 }  // namespace skein

@@ -6,15 +6,13 @@
 
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/read_matrix.hh"
 #include "model/scenario/read_on_board.hh"
 #include "model/scenario/read_users.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
 namespace {
-
-constexpr std::string_view kNoGateways =
-    R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
 
 std::vector<uint32_t> read_side(const Reading& reading, Section& section, std::string_view key,
                                 Traffic& traffic) {
@@ -125,16 +123,24 @@ void read_load_between_sides(Reading& reading, Section& section, SatellitePatter
 
 Traffic read_entry(Reading& reading, Section& section, SatellitePatterns& satellites) {
   Traffic traffic;
+  if (section.has("matrix")) {
+    section.forbid({"from", "to", "rate", "zipf", "cell", "direction", "busy", "along"},
+                   "the matrix says who sends how much; remove this. rate_scale multiplies its rates");
+    section.forbid({"model"},
+                   "a matrix's demands do not back off; remove this, or give users an entry of their own");
+  } else {
+    section.forbid({"rate_scale"}, "this is for a matrix; change rate instead");
+  }
   read_model(section, traffic);
   if (section.has("along") || section.has("cell")) {
     (section.has("along") ? read_pair : read_load_of_cell)(reading, section, traffic);
-  } else {
+  } else if (!section.has("matrix")) {
     read_load_between_sides(reading, section, satellites, traffic);
   }
   if (!traffic.users || !traffic.users->backs_off()) traffic.sizes = read_sizes(section);
   if (traffic.users) {
     read_users(reading, section, senders_or_clients(reading.scenario, traffic), traffic);
-  } else {
+  } else if (!section.has("matrix")) {
     traffic.zipf = section.number("zipf", 0, 10, 0);
   }
   read_timing(section, traffic);
@@ -142,19 +148,51 @@ Traffic read_entry(Reading& reading, Section& section, SatellitePatterns& satell
   return traffic;
 }
 
+size_t flows_of(const Scenario& scenario, const Traffic& traffic) {
+  if (!traffic.matrix)
+    return traffic.users ? 2 * size_t{traffic.users->flows} : senders_or_clients(scenario, traffic);
+  size_t flows = 0;
+  for (const uint32_t row : traffic.rows)
+    flows += flows_of(scenario, *traffic.matrix, traffic.matrix->rows[row]);
+  return flows;
+}
+
 }  // namespace
 
 void read_traffic(Reading& reading) {
-  Words keys{"from",  "to",   "rate", "size",      "sizes", "zipf", "on", "off",
-             "start", "stop", "cell", "direction", "busy",  "dscp", "ecn"};
+  Words keys{"from", "to",   "rate",      "size", "sizes", "zipf", "on",     "off",       "start",
+             "stop", "cell", "direction", "busy", "dscp",  "ecn",  "matrix", "rate_scale"};
   std::ranges::copy(user_keys(), std::back_inserter(keys));
   size_t flows = 0;
   SatellitePatterns satellites{reading.scenario};
-  for (Section* section : reading.top.tables("traffic", keys, kMaxTrafficEntries)) {
-    const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section, satellites));
-    flows += traffic.users ? 2 * size_t{traffic.users->flows} : senders_or_clients(reading.scenario, traffic);
+  MatrixReader matrices{reading};
+  Scenario& scenario = reading.scenario;
+  const std::vector<Section*> sections = reading.top.tables("traffic", keys, kMaxTrafficEntries);
+  scenario.traffic.resize(sections.size());
+  for (uint32_t entry = 0; entry < sections.size(); ++entry) {
+    Section* const section = sections[entry];
+    Traffic listed = read_entry(reading, *section, satellites);
+    listed.listed_as = entry;
+    listed.first_demand = scenario.demands;
+    std::vector<Traffic> spans =
+        section->has("matrix") ? matrices.read(*section, listed) : std::vector{listed};
+    scenario.demands += spans[0].matrix ? static_cast<uint32_t>(spans[0].matrix->rows.size())
+                        : listed.users  ? 0
+                                        : 1;
+    for (const Traffic& span : spans) flows += flows_of(scenario, span);
+    scenario.traffic[entry] = std::move(spans[0]);
+    std::move(spans.begin() + 1, spans.end(), std::back_inserter(scenario.traffic));
+    if (scenario.demands > kMaxDemands)
+      section->refuse("matrix", fmt::format("this makes over {} demands; use fewer", kMaxDemands));
+    if (scenario.traffic.size() > kMaxTrafficEntries) {
+      section->refuse(
+          "matrix",
+          fmt::format(
+              "each different start and stop counts as an entry, and there may be {}; round the times",
+              kMaxTrafficEntries));
+    }
     if (flows <= kMaxFlows) continue;
-    section->refuse("from",
+    section->refuse(section->has("matrix") ? "matrix" : "from",
                     fmt::format("this makes {} flows, past the limit of {}; use fewer terminals or entries",
                                 flows, kMaxFlows));
   }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/errors.hh"
+#include "model/scenario/app_image.hh"
 #include "model/scenario/date_time.hh"
 #include "model/scenario/inputs.hh"
 #include "model/scenario/names.hh"
@@ -47,6 +48,8 @@ struct Reading {
   double scale = 1;
   std::string congestion_control;  // See Overrides.
   Scenario scenario;
+  bool has_real_packets = true;   // See Overrides.
+  DigestOfImage digest_of_image;  // See Overrides.
   // Their times are settled once all events are read.
   Section *time = nullptr, *handover = nullptr, *routing = nullptr;
   std::vector<Section*> events;
@@ -127,6 +130,9 @@ std::vector<ListedGateway> read_sites(Reading& reading, Section& section);
 LatLon read_place(Section& section);
 // Refuses `key` if it brings satellites and gateways past their limit.
 void count_routers(Reading& reading, size_t more, const Section& section, std::string_view key);
+
+inline constexpr std::string_view kNoGateways =
+    R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
 
 inline constexpr Range kRunTimes{Dimension::kTime, "0 s", "24 h"};
 inline constexpr Range kDelays{Dimension::kTime, "0 s", "10 s"};

@@ -128,15 +128,18 @@ void prepare_sample(Reading& reading) {
     BucketSpec& bucket = links.second == Direction::kUp ? settings.up : settings.down;
     // Only lumps use these links, so a burst does for them what Lump::others_bytes does between routers. A
     // long one would let overloaded uplinks flood the sky as they start.
+    // Any would keep a link from spacing whole packets out.
     const uint32_t others_bytes = lump_bytes(bytes, 1 / scenario.background.sample) - bytes;
     const bool is_long = 8 * others_bytes > kShortLumpS * bucket.rate_bps;
-    if (!is_long) bucket.burst_bytes += others_bytes;
+    if (!is_long && !chooses_whole_flows(scenario)) bucket.burst_bytes += others_bytes;
     has_long_lumps |= is_long;
   }
   if (sampled < std::ssize(scenario.traffic)) {
     scenario.background.withheld = Background::Withheld::kShares;
     reading.warn(
         "background.sample: the result has no synthetic delay or share lost, because some entries run whole");
+  } else if (chooses_whole_flows(scenario)) {
+    scenario.background.withheld = Background::Withheld::kShares;
   } else if (has_long_lumps) {
     scenario.background.withheld = Background::Withheld::kDelay;
     reading.warn(

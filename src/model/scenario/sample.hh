@@ -18,6 +18,10 @@ struct Reading;
 inline double weight_of(const Scenario& scenario, const Traffic& traffic) {
   return traffic.can_be_sampled ? 1 / scenario.background.sample : 1;
 }
+// Whether some flows that can be sampled run whole for a slot: see model/placement/whole_chooser.hh.
+inline bool chooses_whole_flows(const Scenario& scenario) {
+  return scenario.background.sample < 1 && !scenario.talking_pairs.empty();
+}
 inline uint32_t lump_bytes(uint32_t own_bytes, double weight) {
   return static_cast<uint32_t>(own_bytes * weight);
 }

@@ -270,11 +270,13 @@ struct NamedMeasure {
 // With an endpoint's name after it, this names the folder of that endpoint's guests among the applications'.
 inline constexpr std::string_view kGuestPrefix = "exec-";
 
+struct AppImage;
+
 // One process: an entry of `apps` gives one for each endpoint it names.
 struct App {
   std::string name;  // Unique, and safe as a file name.
   uint32_t endpoint = 0;
-  std::string command;
+  std::string command;  // For an image's entry point, its `args` on one line, to be searched for names.
   Nanos start{0};
   // Shell commands that set its `env`, to run before `command`. They may hold secrets.
   std::string exports;
@@ -284,12 +286,15 @@ struct App {
   uint32_t device = 0;         // Its position in Endpoint::devices, from 1. 0 for the endpoint itself.
   bool status_counts = false;  // Even once it has been told to stop.
   bool ends_run = false;       // The run ends once all such applications have.
+  std::shared_ptr<const AppImage> image;  // Null if it runs on the machine's own files.
 };
 
 struct SizeShare {
   uint32_t bytes = 0;
   double share = 0;  // By count. They sum to 1.
 };
+
+struct DemandMatrix;
 
 struct Traffic {
   // Positions in Scenario::terminal_groups. Empty means each terminal's nearest gateway; one side at most is.
@@ -306,6 +311,13 @@ struct Traffic {
   std::optional<uint32_t> gateway_set;
   // False if it runs whole under any sample. Its `rate_bps` and `sizes` are always the whole load's.
   bool can_be_sampled = false;
+  // An entry with a matrix makes one Traffic for each span of time, of which all but the first follow the
+  // last entry. Its `rows` then say who sends. `from` and `to` have all the groups in them, and `rate_bps`
+  // their sum.
+  std::shared_ptr<const DemandMatrix> matrix;
+  std::vector<uint32_t> rows;
+  uint32_t listed_as = 0;     // Its entry's position in the file.
+  uint32_t first_demand = 0;  // Its entry's first row in demands.csv. Users have none.
 };
 
 // Its OutageSettings are what terminals inherit.
@@ -412,7 +424,7 @@ struct TimeSettings {
   }
 };
 
-inline constexpr int kScenarioFormat = 11;  // The latest.
+inline constexpr int kScenarioFormat = 12;  // The latest.
 
 struct Scenario {
   int format = kScenarioFormat;
@@ -443,6 +455,7 @@ struct Scenario {
   std::vector<Cell> cells;
   std::vector<App> apps;
   std::vector<Traffic> traffic;
+  uint32_t demands = 0;  // The rows of its matrices, and one for each other open-loop entry.
   Background background;
   std::vector<std::pair<uint32_t, uint32_t>> talking_pairs;  // background.pairs, as positions in `endpoints`.
   std::vector<std::vector<uint32_t>> gateway_sets;           // Positions in `gateways`.
@@ -458,6 +471,9 @@ struct Scenario {
   // The load that real packets meet. It is off because their routers then take no plain hops. Turn it on to
   // see why a packet waited, and under heavy load only in a replay: journal/watching-buckets.md.
   bool record_buckets = false;
+  // What became of each demand's packets. Without a matrix it is off, because it slows the workers. Turn it
+  // on to tell traffic entries apart: journal/demand-matrices.md.
+  bool record_demands = false;
   Study study;
   size_t reading_bytes = 0;  // About how much memory the files that it names take, to hold and to read.
 };

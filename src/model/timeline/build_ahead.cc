@@ -8,6 +8,7 @@
 #include "base/cgroup.hh"
 #include "base/errors.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/scenario/sample.hh"
 #include "model/timeline/longest_wait.hh"
 #include "model/topology/epoch.hh"
 
@@ -16,6 +17,18 @@ namespace {
 
 // Short slots are quick to build, and each has its own tables.
 constexpr uint64_t kMostSlotsAhead = 8;
+
+// Most entries have one for each terminal that sends, or else for each that receives.
+double count_flows(const Scenario& scenario) {
+  double flows = 0;
+  for (const Traffic& traffic : scenario.traffic) {
+    double terminals = 0;
+    for (const uint32_t group : traffic.from.empty() ? traffic.to : traffic.from)
+      terminals += scenario.terminal_groups[group].count;
+    flows += std::max(terminals, static_cast<double>(traffic.rows.size() + traffic.satellites.size()));
+  }
+  return flows;
+}
 
 // A change's own first slot is not among them: what was built ahead of it is given back first.
 std::vector<uint64_t> extra_slots(const Network& network) {
@@ -71,6 +84,12 @@ BuildAhead epochs_ahead(const Network& network, Nanos ahead) {
 
 double extra_slots_per_s(const Network& network) {
   return static_cast<double>(extra_slots(network).size()) / to_seconds(network.scenario().duration);
+}
+
+double slots_per_s(const Network& network) {
+  const Scenario& scenario = network.scenario();
+  return std::min(scenario.time.dilation / to_seconds(scenario.handover.slot) + extra_slots_per_s(network),
+                  1 / to_seconds(scenario.time.epoch));
 }
 
 SlotSize size_of(const Network& network, const Slot& slot) {
@@ -131,7 +150,8 @@ uint64_t epochs_early(const Network& network, BuildAhead ahead, SlotSize size, N
 double slot_cpu_seconds(const Network& network) {
   const double columns =
       std::min<double>(network.terminals(), 0.3 * network.satellites()) + network.gateways();
-  return 0.6e-9 * network.routers() * columns + 5e-8 * network.terminals();
+  return 0.6e-9 * network.routers() * columns + 5e-8 * network.terminals() +
+         (chooses_whole_flows(network.scenario()) ? 2e-7 * count_flows(network.scenario()) : 0);
 }
 
 void check_timeline_fits(const Network& network, BuildAhead epochs, SlotSize size) {

@@ -41,8 +41,10 @@ uint64_t epochs_early(const Network& network, BuildAhead ahead, SlotSize size, N
 
 // How often, over the whole run, an event starts a slot within a regular one.
 double extra_slots_per_s(const Network& network);
+// Those and the regular ones.
+double slots_per_s(const Network& network);
 
-// About how much processor time a slot takes to build, with its routes.
+// About how much processor time a slot takes to build, with its routes and any flows that run whole.
 double slot_cpu_seconds(const Network& network);
 
 // Throws InputError if the timeline needs more memory than this machine has.

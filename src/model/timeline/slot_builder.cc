@@ -181,8 +181,13 @@ void SlotBuilder::place(Slot& slot, const Slot* before) const {
 void SlotBuilder::route(Slot& slot) {
   if (options_.routes) route_builder_.fill_table(slot);
   slot.worker_of.clear();
-  if (!options_.assign_workers) return;
   const Slot* const before = routed_.size() < 2 ? nullptr : routed_[routed_.size() - 2].get();
+  if (options_.choose_whole_flows) {
+    slot.whole_flows = before != nullptr && before->number_without_moves == slot.number_without_moves
+                           ? before->whole_flows
+                           : options_.choose_whole_flows(slot, pool_);
+  }
+  if (!options_.assign_workers) return;
   const bool has_same_load = before != nullptr && before->routes.owner == slot.routes.owner &&
                              before->host_of == slot.host_of && slot.version.calendar->areas().empty();
   slot.worker_of = has_same_load ? before->worker_of : options_.assign_workers(slot);

@@ -8,6 +8,7 @@
 
 #include "model/handover/satellite_selector.hh"
 #include "model/routing/route_builder.hh"
+#include "model/timeline/choose_whole_flows.hh"
 #include "model/timeline/object_pool.hh"
 #include "model/topology/router_links.hh"
 
@@ -19,6 +20,7 @@ struct BuildOptions {
   // See TimelineOptions.
   std::vector<HostId> host_of_satellite;
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
+  ChooseWholeFlows choose_whole_flows;
   std::optional<RouteShare> route_share;
   // If set, routes lead to this node alone.
   NodeId only_to = kNoNode;

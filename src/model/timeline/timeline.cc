@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/courtesy.hh"
 #include "base/errors.hh"
 #include "base/thread_failures.hh"
 #include "model/timeline/timeline_state.hh"
@@ -48,6 +49,7 @@ void Timeline::State::run(TimelineOptions options) {
                                           .start_threads = start_threads,
                                           .host_of_satellite = std::move(options.host_of_satellite),
                                           .assign_workers = std::move(options.assign_workers),
+                                          .choose_whole_flows = std::move(options.choose_whole_flows),
                                           .route_share = std::move(options.route_share),
                                           .routes_on_request = true});
     builder->resume(first_version, 0, nullptr);
@@ -94,10 +96,10 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
     }
     const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes, 0));
     lock.unlock();
-    if (must_route) {
-      route_next(builder);
-    } else {
-      build_next(builder);
+    {
+      std::optional<Courtesy> courtesy;
+      if (options.shares_cores && is_ready) courtesy.emplace();
+      must_route ? route_next(builder) : build_next(builder);
     }
     lock.lock();
     built.store(built + (must_route ? 0 : 1), std::memory_order_release);

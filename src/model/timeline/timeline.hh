@@ -8,6 +8,7 @@
 
 #include "base/cores.hh"
 #include "model/bucket/rate_schedule.hh"
+#include "model/timeline/choose_whole_flows.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -26,11 +27,14 @@ struct TimelineOptions {
   Nanos ahead = std::chrono::seconds{2};
   // The furthest of those is put off for this long, so that hosts which share cores do not all build at once.
   Nanos stagger{};
+  bool shares_cores = false;  // Threads that keep time may want the builder's core.
   // For each satellite, its host at the start. It may be empty for one host.
   std::vector<HostId> host_of_satellite;
   std::map<uint64_t, std::vector<HostId>> moves;  // By epoch, as from Timeline::place_from().
   // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
+  // Likewise, to give Slot::whole_flows.
+  ChooseWholeFlows choose_whole_flows;
   // For one of several hosts. Large route tables then lack the rows of other hosts' satellites.
   std::optional<RouteShare> route_share;
   // It starts as after Timeline::hold(), before any of the scenario's own changes can have been applied.

@@ -18,6 +18,8 @@
 
 namespace skein {
 
+class WholeFlows;
+
 // If not, a packet for an endpoint that is down is dropped wherever it is.
 inline bool routes_to_down_endpoints(const Scenario& scenario) {
   return scenario.waivers.follows(Rule::kRoutesToDownEndpoints);
@@ -113,6 +115,7 @@ struct Slot {
   std::vector<HostId> host_of;
   std::vector<uint8_t> worker_of;
   Moves moves;
+  std::shared_ptr<const WholeFlows> whole_flows;  // It comes with the routes. Null unless a sample has any.
 
   // Terminals that changed satellite at `start`, and those of them whose satellite is on another host.
   uint64_t handovers = 0, cross_host_handovers = 0;

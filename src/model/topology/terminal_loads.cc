@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "model/topology/matrix_flows.hh"
 #include "model/topology/traffic_draws.hh"
 
 namespace skein {
@@ -60,11 +61,23 @@ std::vector<LoadForecaster::Share> LoadForecaster::draw_entry(const Network& net
     }
     return drawn;
   }
+  if (traffic.matrix) {
+    draw_matrix_flows(network, entry, [&](const MatrixFlow& flow) {
+      for (const auto& [own, other] : {std::pair{flow.from, flow.to}, std::pair{flow.to, flow.from}}) {
+        if (network.is_router(own)) continue;
+        const bool is_nearest = network.nearest_gateway(network.terminal_of(own)) == other;
+        drawn.push_back({network.terminal_of(own), static_cast<float>(flow.rate_bps),
+                         is_nearest && own == flow.from, is_nearest && own == flow.to});
+      }
+    });
+    return drawn;
+  }
   TrafficDraws draws{network, entry};
   const double bps_per_share = traffic.rate_bps / draws.all_shares;
   for (size_t at = 0; at < draws.owners.size(); ++at) {
     const auto bps = static_cast<float>(draws.shares[at] * bps_per_share);
-    if (!draws.from_satellites) drawn.push_back({draws.owners[at], bps});
+    if (!draws.from_satellites)
+      drawn.push_back({draws.owners[at], bps, traffic.to.empty(), draws.from_gateways});
     if (const NodeId peer = draws.other_end(draws.owners[at]); peer != kNoNode && !network.is_router(peer))
       drawn.push_back({network.terminal_of(peer), bps});
   }
@@ -76,11 +89,11 @@ TerminalLoads LoadForecaster::add_up(const Network& network, const std::vector<u
   loads.of_terminal.resize(network.terminals());
   for (const uint32_t entry : entries) {
     const Traffic& traffic = network.scenario().traffic[entry];
-    for (const auto& [terminal, bps] : of_entry_[entry]) {
+    for (const auto& [terminal, bps, goes_to_gateway, comes_from_gateway] : of_entry_[entry]) {
       TerminalLoads::Load& load = loads.of_terminal[terminal];
       load.bps += bps;
-      if (traffic.to.empty()) load.up_bps += bps;
-      if (traffic.from.empty() && traffic.satellites.empty()) load.down_bps += bps;
+      if (goes_to_gateway) load.up_bps += bps;
+      if (comes_from_gateway) load.down_bps += bps;
       load.has_users |= traffic.users.has_value();
     }
   }

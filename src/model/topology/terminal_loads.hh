@@ -40,6 +40,7 @@ class LoadForecaster {
   struct Share {
     uint32_t terminal = 0;
     float bps = 0;
+    bool goes_to_gateway = false, comes_from_gateway = false;  // Its nearest.
   };
 
   static std::vector<Share> draw_entry(const Network& network, uint32_t entry);

@@ -52,11 +52,14 @@ class Birth {
 
   bool is_ordinary() const { return (flow_ | to_) >> kNameBits == 0; }
   // These three require is_ordinary().
-  Identity ordinary_identity(RunTime block_start) const { return {block_start + since_block(), flow_}; }
+  Identity ordinary_identity(RunTime block_start) const {
+    return {block_start + since_block(), flow_, word()};
+  }
   NodeId ordinary_to() const { return NodeId{to_}; }
   Nanos ordinary_delay() const { return Nanos{timing_ >> kTimeBits}; }
 
-  Identity identity(RunTime block_start) const { return {block_start + since_block(), flow()}; }
+  Identity identity(RunTime block_start) const { return {block_start + since_block(), flow(), word()}; }
+  uint32_t word() const { return course_.is_oversize() ? Identity::kWhole : 0; }
   Nanos since_block() const { return Nanos{timing_ & ((1 << kTimeBits) - 1)}; }
   Kind kind() const { return static_cast<Kind>(oddities() & ((1 << kKindBits) - 1)); }
   Nanos delay() const { return ordinary_delay() + Nanos{uint64_t{oddities() >> kKindBits} << kDelayBits}; }

@@ -1,5 +1,6 @@
 #include "model/traffic/birth_chunks.hh"
 
+#include "model/scenario/peak_load.hh"
 #include "model/traffic/birth_filer.hh"
 
 namespace skein {
@@ -15,13 +16,14 @@ static_assert(BirthChunk::kMostFlows < BirthTag::kMostSenders);
 
 std::vector<BirthChunk> cut_chunks(const Network& network, const Demand& demand, const Sources& sources,
                                    const Blocks& blocks, unsigned hosts) {
-  const std::vector<Flow>& flows = demand.flows();
+  const std::span<const Flow> flows = sources.flows();
+  const double usual_share = demand.whole_flows().empty() ? 1 : Demand::kUsuallyWhole;
   const double block_s = to_seconds(blocks.longest());
   std::vector<BirthChunk> chunks;
   for (uint32_t end = 0; end < flows.size();) {
     BirthChunk& chunk = chunks.emplace_back();
     chunk.first_flow = end;
-    double mean = 0;
+    PeakLoad mean;
     double largest = 0;
     double cost_ns = 0;
     const auto splits_terminal = [&] {
@@ -33,14 +35,14 @@ std::vector<BirthChunk> cut_chunks(const Network& network, const Demand& demand,
     do {
       const double births = flows[end].packets_per_s * block_s;
       const double while_on = sources.peak_packets_per_s(flows[end]) * block_s;
-      mean += births;
+      mean.add(network.scenario().traffic[flows[end].entry], births);
       largest = std::max(largest, while_on);
       cost_ns += kFlowNs + births * (kBirthNs + kWakingNs / (1 + while_on));
     } while (++end < flows.size() &&
              network.is_router(flows[end].from) == network.is_router(flows[end - 1].from) &&
              ((cost_ns < most_ns && end - chunk.first_flow < BirthChunk::kUsualFlows) || splits_terminal()));
     chunk.end_flow = end;
-    chunk.room = static_cast<size_t>(1.5 * mean + 1.2 * largest) + 64;
+    chunk.room = static_cast<size_t>(1.5 * usual_share * mean.peak() + 1.2 * largest) + 64;
   }
   return chunks;
 }

@@ -10,7 +10,7 @@ namespace skein {
 // Neighbouring flows, whose births in one block are drawn as one task.
 struct BirthChunk {
   // Scratch space limits its flows, though a terminal's own are never split.
-  static constexpr uint32_t kUsualFlows = 65'536, kMostFlows = kUsualFlows + kMaxTrafficEntries;
+  static constexpr uint32_t kUsualFlows = 65'536, kMostFlows = kUsualFlows + kMaxFlowsOfTerminal;
 
   uint32_t first_flow = 0, end_flow = 0;
   size_t room = 0;  // For its births in one block.

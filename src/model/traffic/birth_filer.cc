@@ -95,7 +95,7 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
                                           [](uint64_t birth) { return Drawn{birth}; });
 
   const std::span<const Drawn> booked{in_order, end};
-  const double* const weights = demand_.sample_weight() == 1 ? nullptr : demand_.weights();
+  const double weight = demand_.sample_weight();
   with_sizes(task, booked, [&](auto sizes) {
     const auto drawn_at = [=](size_t at) { return index_of(in_order[at]); };
     const auto born = [=, start = task.block_start](size_t at) {
@@ -108,12 +108,12 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
           constexpr size_t kAhead = 8;  // A task's links do not all fit in the first level of the cache.
           if (at + kAhead < count) uplinks.prefetch(sender(at + kAhead)->terminal);
           uint32_t bytes = sizes.of(sender(at)->pattern, at);
-          if (weights != nullptr) bytes = lump_bytes(bytes, weights[sender(at)->entry]);
+          if (weight != 1 && sender(at)->pattern.word() == 0) bytes = lump_bytes(bytes, weight);
           return AccessLinks::Entrant{sender(at)->terminal, bytes, born(at)};
         },
         [=](size_t at) {
           const Birth& pattern = sender(at)->pattern;
-          return Passenger{.born = born(at), .flow = pattern.flow(), .to = pattern.to(), .reached = born(at)};
+          return Passenger{born(at), pattern.flow(), pattern.word(), pattern.to(), 0, born(at)};
         },
         [=](size_t at, std::optional<Booking> booking) {
           const Nanos delay = booking ? booking->arrival - born(at) : Nanos{0};

@@ -6,9 +6,9 @@ namespace skein {
 
 BirthSupply::BirthSupply(const Network& network, const Demand& demand, const LocalShare& local_share)
     : demand_(demand),
-      sources_(network.scenario(), demand),
+      sources_(Sources::whole(network.scenario(), demand)),
       blocks_(network.scenario(), demand, sources_),
-      generator_(network, demand, sources_, local_share),
+      generator_(network, demand, local_share),
       chunks_(cut_chunks(network, demand, sources_, blocks_, local_share.hosts)),
       readers_(local_share.workers),
       stop_(RunTime{network.scenario().duration}) {
@@ -39,9 +39,12 @@ void BirthSupply::make_bins() {
 }
 
 GeneratorScratch BirthSupply::make_scratch() const {
-  size_t most = 0;
-  for (const BirthChunk& chunk : chunks_) most = std::max(most, chunk.room);
-  return {demand_, BirthChunk::kMostFlows, most};
+  size_t flows = BirthChunk::kUsualFlows, births = 0;
+  for (const BirthChunk& chunk : chunks_) {
+    flows = std::max<size_t>(flows, chunk.end_flow - chunk.first_flow);
+    births = std::max(births, chunk.room);
+  }
+  return {demand_, flows, births};
 }
 
 // Block n reuses the buffers of block n - 2.

@@ -16,12 +16,20 @@ namespace skein {
 // Every flow of a scenario. Immutable, and the same on every host.
 class Demand {
  public:
+  // Plans that are made before there are routes take this share of whole_flows() to run.
+  static constexpr double kUsuallyWhole = 0.2;
+
   // Throws InputError for traffic that has nobody to go to.
   explicit Demand(const Network& network);
 
   // The open-loop ones, whose births are drawn ahead. Those from terminals come first, by sender; then those
   // from gateways, by receiver; then those from satellites.
   const std::vector<Flow>& flows() const { return flows_; }
+  // With record.demands, each one's row of demands.csv.
+  const std::vector<uint32_t>& rows_of_flows() const { return rows_; }
+  bool is_from_terminal(const Flow& flow) const { return index_of(flow.from) >= first_terminal_; }
+  // The same flows at their whole rates, if a sample may run some of them whole for a slot. Otherwise empty.
+  const std::vector<Flow>& whole_flows() const { return whole_flows_; }
   // A satellite's flow to its nearest gateway has a further number for each gateway but the first, so that a
   // packet's destination follows from its flow.
   uint32_t number_towards(uint32_t flow, NodeId gateway) const {
@@ -50,7 +58,7 @@ class Demand {
     return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
                                        : flow_to_later_gateway(flow).entry;
   }
-  // The sum over all flows.
+  // The sum over all flows, with that share: see PeakLoad.
   double packets_per_s() const { return packets_per_s_; }
 
   // The DSCP, above two bits of ECN, with which a flow's packets are sent.
@@ -64,7 +72,10 @@ class Demand {
   // The same for each entry.
   const double* weights() const { return weights_.data(); }
   bool is_sampled(uint32_t flow) const { return weights_[entry_of(flow)] != 1; }
-  // Whether some entries are sampled and some are not. The latter's packets are then marked: see Course.
+  // Beside a sample, a packet that is not is marked: see Course.
+  bool is_lump(const Identity& packet) const { return is_sampled(packet.flow) && !packet.is_whole(); }
+  // Whether some entries are sampled and some are not.
+  bool has_whole_entries() const { return has_whole_entries_; }
   bool has_whole_beside_sample() const { return has_whole_beside_sample_; }
 
   bool has_mixed_sizes() const { return has_mixed_sizes_; }
@@ -107,11 +118,12 @@ class Demand {
   uint64_t size_key_;
   std::vector<uint16_t> only_sizes_;  // For each entry.
   std::vector<double> weights_;       // The same.
-  std::vector<Flow> flows_, forecast_;
-  uint32_t first_gateway_, satellites_flows_ = 0;
+  std::vector<Flow> flows_, whole_flows_, forecast_;
+  std::vector<uint32_t> rows_;
+  uint32_t first_gateway_, first_terminal_, satellites_flows_ = 0;
   Connections connections_;
   double packets_per_s_ = 0, sample_weight_ = 1;
-  bool has_mixed_sizes_ = false, has_whole_beside_sample_ = false;
+  bool has_mixed_sizes_ = false, has_whole_entries_ = false, has_whole_beside_sample_ = false;
 };
 
 // Where a flow's packets go that are born in a slot.

@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.hh"
 #include "model/topology/cells.hh"
+#include "model/traffic/whole_flows.hh"
 
 namespace skein {
 namespace {
@@ -13,31 +14,39 @@ constexpr uint32_t kNotBooked = UINT32_MAX;  // As a tag.
 uint64_t name_of(uint32_t flow, uint32_t tag) { return uint64_t{flow} << 32 | tag; }
 uint32_t flow_of(uint64_t name) { return static_cast<uint32_t>(name >> 32); }
 bool is_booked(uint64_t name) { return Rounds::tag_of(name) != kNotBooked; }
+const uint8_t* whole_flows_in(const Slot& slot) {
+  return slot.whole_flows ? slot.whole_flows->is_whole.data() : nullptr;
+}
 
 }  // namespace
 
-Generator::Generator(const Network& network, const Demand& demand, const Sources& sources,
-                     const LocalShare& local_share)
-    : network_(network),
-      demand_(demand),
-      sources_(sources),
-      local_share_(local_share),
-      uplinks_(network, Direction::kUp, local_share.hosts),
-      flows_(demand.flows().size()),
-      alarms_(demand.flows().size()),
-      stops_ns_(network.scenario().traffic.size()) {
-  static_assert(kMaxTrafficEntries <= UINT16_MAX);
+Generator::Stream::Stream(Sources given, bool whole)
+    : sources(std::move(given)),
+      is_whole(whole),
+      records(sources.flows().size()),
+      alarms(sources.flows().size()) {
   const auto start = [&](uint32_t number) {
     const FlowState state = sources.start(number);
-    flows_[number].set_state(state);
-    alarms_.set(number, state.next_birth, RunTime{});
+    records[number].set_state(state);
+    alarms.set(number, state.next_birth, RunTime{});
   };
-  ThreadPool{1, setup_threads(flows_.size() / ThreadPool::kRange)}.run_ranges(
-      flows_.size(), [&](size_t first, size_t end) {
+  ThreadPool{1, setup_threads(records.size() / ThreadPool::kRange)}.run_ranges(
+      records.size(), [&](size_t first, size_t end) {
         for (size_t number = first; number < end; ++number) start(static_cast<uint32_t>(number));
       });
+}
+
+Generator::Generator(const Network& network, const Demand& demand, const LocalShare& local_share)
+    : network_(network),
+      demand_(demand),
+      local_share_(local_share),
+      uplinks_(network, Direction::kUp, local_share.hosts),
+      stops_ns_(network.scenario().traffic.size()) {
+  static_assert(kMaxTrafficEntries <= UINT16_MAX);
+  streams_.emplace_back(Sources{network.scenario(), demand}, false);
+  if (!demand.whole_flows().empty()) streams_.emplace_back(Sources::whole(network.scenario(), demand), true);
   for (const Flow& flow : demand.flows()) {
-    stops_ns_[flow.entry] = FlowRecord::ns_of(sources.stop(flow));
+    stops_ns_[flow.entry] = FlowRecord::ns_of(streams_.front().sources.stop(flow));
     if (keeps_its_queue(network, flow.from)) uplinks_.keep_queue(network.terminal_of(flow.from));
     if (!busy_ && local_share.move_uplinks && !network.is_router(flow.from))
       busy_.emplace(network, uplinks_, local_share.host);
@@ -51,14 +60,37 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
   const HostSet lost = gaps_.lost_at(epoch.start);
   const bool flows_change_host = (block.start == slot.start && slot.start < slot.earlier_plans_end) ||
                                  lost != gaps_.lost_at(block.start - Nanos{1});
-  if (local_share_.hosts > 1 && flows_change_host) step_back(epoch, lost, first, end);
-  uplinks_.forget_some(slot, local_share_.host, epoch.start);
-  const std::span<const uint32_t> ringing = alarms_.ringing(first, end, block.end, scratch.ringing);
-  if (scratch.senders.size() < ringing.size()) {
-    scratch.senders.resize(ringing.size());
-    scratch.terminals.resize(ringing.size());
-  }
   Job job{epoch, block, FlowRecord::ns_of(block.start), FlowRecord::ns_of(block.end), scratch, bins, lost};
+  uplinks_.forget_some(slot, local_share_.host, epoch.start);
+  size_t earlier_terminals = 0;
+  for (Stream& stream : streams_) {
+    job.stream = &stream;
+    earlier_terminals = job.terminals;
+    if ((local_share_.hosts > 1 || streams_.size() > 1) && flows_change_host) step_back(job, first, end);
+    draw_stream(job, first, end);
+  }
+  uint32_t* const noted = scratch.terminals.data();
+  if (earlier_terminals > 0) std::inplace_merge(noted, noted + earlier_terminals, noted + job.terminals);
+  if (gaps_.cover(epoch.start)) {
+    gaps_.count_skipped(job.births);
+    job.births = job.terminals = 0;
+  }
+  const BirthFiler::Task task{{scratch.drawn.data(), job.births}, scratch.senders.data(), block.start};
+  if (network_.is_router(demand_.flows()[first].from)) return scratch.filer.file_from_gateways(task, bins);
+  const std::span<uint32_t> terminals = std::span{scratch.terminals}.first(job.terminals);
+  uplinks_.refresh_all(epoch, terminals);
+  scratch.filer.file_from_terminals(task, bins, uplinks_, cursor, epoch);
+  if (busy_) busy_->note(epoch, terminals);
+}
+
+void Generator::draw_stream(Job& job, uint32_t first, uint32_t end) {
+  GeneratorScratch& scratch = job.scratch;
+  const std::span<const uint32_t> ringing =
+      job.stream->alarms.ringing(first, end, job.block.end, scratch.ringing);
+  if (const size_t most = job.senders + ringing.size(); scratch.senders.size() < most) {
+    scratch.senders.resize(most);
+    scratch.terminals.resize(most);
+  }
   const bool from_gateways = network_.is_router(demand_.flows()[first].from);
   for (size_t at = 0; at < ringing.size(); at += Rounds::kMostFlows) {
     const std::span<const uint32_t> flows =
@@ -67,32 +99,26 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
     from_gateways ? wake<true>(job, flows, sender_before) : wake<false>(job, flows, sender_before);
     draw(job);
   }
-  if (gaps_.cover(epoch.start)) {
-    gaps_.count_skipped(job.births);
-    job.births = job.terminals = 0;
-  }
-  const BirthFiler::Task task{{scratch.drawn.data(), job.births}, scratch.senders.data(), block.start};
-  if (from_gateways) return scratch.filer.file_from_gateways(task, bins);
-  const std::span<uint32_t> terminals = std::span{scratch.terminals}.first(job.terminals);
-  uplinks_.refresh_all(epoch, terminals);
-  scratch.filer.file_from_terminals(task, bins, uplinks_, cursor, epoch);
-  if (busy_) busy_->note(epoch, terminals);
 }
 
-// A flow that was another host's may have been passed over to the planned end of a slot, which a change has
-// since cut short.
-void Generator::step_back(const Epoch& epoch, HostSet lost, uint32_t first, uint32_t end) {
-  const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_, lost};
+// A flow that was another host's, or the other stream's, may have been passed over to the planned end of a
+// slot, which a change has since cut short.
+void Generator::step_back(const Job& job, uint32_t first, uint32_t end) {
+  const Epoch& epoch = job.epoch;
+  Stream& stream = *job.stream;
+  const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_, job.lost};
+  const uint8_t* const is_whole = whole_flows_in(*epoch.slot);
   for (uint32_t number = first; number < end; ++number) {
-    FlowRecord& flow = flows_[number];
+    if (is_whole != nullptr && (is_whole[number] != 0) != stream.is_whole) continue;
+    FlowRecord& flow = stream.records[number];
     const Flow& ends = demand_.flows()[number];
     const bool is_booked_here =
         (network_.is_router(ends.from) ? hops.from_gateway(ends, number) : hops.from_terminal(ends)).is_here;
     if (!is_booked_here || !flow.is_passed_over() || flow.has_ended()) continue;
     FlowState state = flow.state();
-    sources_.step_back(number, state, epoch.start);
+    stream.sources.step_back(number, state, epoch.start);
     flow.set_state(state);
-    alarms_.set(number, std::max(state.next_birth, epoch.start), epoch.start);
+    stream.alarms.set(number, std::max(state.next_birth, epoch.start), epoch.start);
   }
 }
 
@@ -100,8 +126,10 @@ void Generator::step_back(const Epoch& epoch, HostSet lost, uint32_t first, uint
 template <bool kFromGateways>
 void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before) {
   const FirstHops hops{network_, *job.epoch.slot, job.epoch.start, local_share_, job.lost};
-  FlowRecord* const records = flows_.data();
-  const Flow* const all = demand_.flows().data();
+  const Stream& stream = *job.stream;
+  FlowRecord* const records = job.stream->records.data();
+  const Flow* const all = stream.sources.flows().data();
+  const uint8_t* const is_whole = whole_flows_in(*job.epoch.slot);
   const double* const stops_ns = stops_ns_.data();
   const double start_ns = job.start_ns, end_ns = job.end_ns;
   const uint32_t worker_bins = job.bins.first_bin(1);
@@ -129,7 +157,10 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     const uint32_t number = ringing;
     const Flow& flow = all[number];
     FlowRecord& record = records[number];
-    const FirstHops::Start start = kFromGateways ? hops.from_gateway(flow, number) : hops.from_terminal(flow);
+    const bool is_others = is_whole != nullptr && (is_whole[number] != 0) != stream.is_whole;
+    const FirstHops::Start start = is_others       ? FirstHops::Start{}
+                                   : kFromGateways ? hops.from_gateway(flow, number)
+                                                   : hops.from_terminal(flow);
     record.set_passed_over(!start.is_here);
     if (!start.is_here) {
       add_elsewhere(job, name_of(number, kNotBooked));
@@ -152,6 +183,11 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     if constexpr (!kFromGateways) {
       shares_uplink =
           (std::exchange(sender_before, flow.from) == flow.from) | (all[ahead[1]].from == flow.from);
+      // The other stream may have one of its sender's flows.
+      if (is_whole != nullptr) [[unlikely]] {
+        shares_uplink |= (number > 0 && all[number - 1].from == flow.from) ||
+                         (number + 1 < stream.records.size() && all[number + 1].from == flow.from);
+      }
       if (start.kind == Birth::Kind::kForRouter) [[likely]] {
         *terminals++ = terminal;
         uplinks_.prefetch(terminal);
@@ -163,13 +199,14 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
         shares_uplink = true;
       }
     }
-    if (demand_.has_whole_beside_sample() && demand_.weights()[flow.entry] == 1) [[unlikely]]
+    if (demand_.has_whole_beside_sample() && (stream.is_whole || demand_.weights()[flow.entry] == 1))
+        [[unlikely]]
       sender.pattern.mark_whole();
     const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, start.worker * worker_bins));
     // This is add_here()'s usual case.
     const double until_ns = std::min(std::min(end_ns, stops_ns[flow.entry]), record.piece_end_ns());
     if (record.next_ns >= start_ns && record.next_ns < until_ns) [[likely]] {
-      here.add(name, record, pace_of(flow), until_ns);
+      here.add(name, record, stream.pace_of(flow), until_ns);
     } else {
       add_here(job, name);
     }
@@ -179,17 +216,17 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
 }
 
 void Generator::add_here(const Job& job, uint64_t name) {
-  FlowRecord& flow = flows_[flow_of(name)];
-  const Flow& source = demand_.flows()[flow_of(name)];
+  FlowRecord& flow = job.stream->records[flow_of(name)];
+  const Flow& source = job.stream->sources.flows()[flow_of(name)];
   if (flow.piece_end_ns() <= job.start_ns) return add_skip(job, name, job.start_ns);
   const double stop_ns = stops_ns_[source.entry], until_ns = std::min(job.end_ns, stop_ns);
   if (flow.next_ns >= until_ns) {
     if (job.start_ns >= stop_ns) flow.end();
     put_to_sleep(job, flow_of(name), flow.next_ns);
   } else if (flow.next_ns < job.start_ns) {
-    job.scratch.elsewhere.add(name, flow, pace_of(source), job.start_ns);
+    job.scratch.elsewhere.add(name, flow, job.stream->pace_of(source), job.start_ns);
   } else {
-    job.scratch.here.add(name, flow, pace_of(source), std::min(until_ns, flow.piece_end_ns()));
+    job.scratch.here.add(name, flow, job.stream->pace_of(source), std::min(until_ns, flow.piece_end_ns()));
   }
 }
 
@@ -199,10 +236,10 @@ void Generator::add_here(const Job& job, uint64_t name) {
 void Generator::add_elsewhere(const Job& job, uint64_t name) {
   constexpr double kPackets = 64, kFurthestNs = 10e9;
   const uint32_t number = flow_of(name);
-  FlowRecord& flow = flows_[number];
+  FlowRecord& flow = job.stream->records[number];
   const Slot& slot = *job.epoch.slot;
-  const Flow& source = demand_.flows()[number];
-  const Rounds::Pace pace = pace_of(source);
+  const Flow& source = job.stream->sources.flows()[number];
+  const Rounds::Pace pace = job.stream->pace_of(source);
   const double stop_ns = stops_ns_[source.entry], slot_end_ns = FlowRecord::ns_of(slot.end);
   const double gap_ns = 1e9 / pace.peak, many_gaps_ns = kPackets * gap_ns;
   if (job.start_ns >= stop_ns) {
@@ -219,7 +256,7 @@ void Generator::add_elsewhere(const Job& job, uint64_t name) {
   if (job.block.start == slot.start && job.block.end < slot.end) {
     constexpr uint32_t kTogether = 256, kTurns = 64;
     const Nanos wait = (slot.end - job.block.end) / kTurns * (number / kTogether * 25 % kTurns);
-    return alarms_.set(number, job.block.end + wait, job.block.start);
+    return job.stream->alarms.set(number, job.block.end + wait, job.block.start);
   }
   const double until_ns = std::min(slot_end_ns, job.end_ns + kFurthestNs);
   if (flow.piece_end_ns() <= until_ns) return add_skip(job, name, until_ns);
@@ -232,13 +269,13 @@ void Generator::add_elsewhere(const Job& job, uint64_t name) {
 }
 
 [[gnu::always_inline]] inline void Generator::add_skip(const Job& job, uint64_t name, double until_ns) {
-  const FlowRecord& flow = flows_[flow_of(name)];
-  job.scratch.skips.add_piece(name, flow, pace_of(demand_.flows()[flow_of(name)]),
-                              sources_.piece_counter(flow_of(name), flow.counter), until_ns);
+  const FlowRecord& flow = job.stream->records[flow_of(name)];
+  job.scratch.skips.add_piece(name, flow, job.stream->pace_of(job.stream->sources.flows()[flow_of(name)]),
+                              job.stream->sources.piece_counter(flow_of(name), flow.counter), until_ns);
 }
 
 [[gnu::always_inline]] inline void Generator::put_to_sleep(const Job& job, uint32_t flow, double until_ns) {
-  alarms_.set(flow, FlowRecord::time_of(until_ns), job.block.start);
+  job.stream->alarms.set(flow, FlowRecord::time_of(until_ns), job.block.start);
 }
 
 // A flow goes round for as long as it has pieces to leave, or births to catch up on or draw.
@@ -249,7 +286,7 @@ void Generator::draw(Job& job) {
     const Rounds::Lanes& skipped = scratch.skips.results();
     for (size_t at = 0; at < skipped.done; ++at) {
       const uint64_t name = skipped.last_name[at];
-      FlowRecord& flow = flows_[flow_of(name)];
+      FlowRecord& flow = job.stream->records[flow_of(name)];
       flow.next_ns = skipped.next_ns[at];
       flow.counter = skipped.last_counter[at];
       flow.set_piece_end(skipped.piece_end_ns[at]);
@@ -260,7 +297,7 @@ void Generator::draw(Job& job) {
     const Rounds::Lanes& passed = scratch.elsewhere.results();
     keep_steps(job, passed);
     for (const uint64_t name : std::span{passed.last_name}.first(passed.done)) {
-      const FlowRecord& flow = flows_[flow_of(name)];
+      const FlowRecord& flow = job.stream->records[flow_of(name)];
       if (is_booked(name) && flow.next_ns < flow.piece_end_ns()) add_here(job, name);
     }
 
@@ -271,7 +308,7 @@ void Generator::draw(Job& job) {
 
 // Which flows have left their piece cannot be foreseen, so they are listed without a branch.
 void Generator::keep_steps(const Job& job, const Rounds::Lanes& results) {
-  FlowRecord* const records = flows_.data();
+  FlowRecord* const records = job.stream->records.data();
   uint64_t* const at_piece_end = job.scratch.at_piece_end.data();
   const RunTime now = job.block.start;
   size_t ended = 0;
@@ -281,7 +318,7 @@ void Generator::keep_steps(const Job& job, const Rounds::Lanes& results) {
     FlowRecord& flow = records[flow_of(name)];
     flow.next_ns = next_ns;
     flow.counter = results.last_counter[at];
-    alarms_.set(flow_of(name), FlowRecord::time_of(next_ns), now);
+    job.stream->alarms.set(flow_of(name), FlowRecord::time_of(next_ns), now);
     at_piece_end[ended] = name;
     ended += next_ns >= flow.piece_end_ns() ? 1 : 0;
   }

@@ -37,11 +37,11 @@ struct GeneratorScratch {
 // Draws packets, and queues them on their terminals' uplinks. Only a terminal's own packets use its uplink,
 // so that can be done ahead of time, among neighbours, instead of at random through memory. A flow sleeps
 // until its next birth. Only the host of a flow's first satellite draws it. The others follow it cheaply, so
-// any can take it over at a new slot.
+// any can take it over at a new slot. A flow that a sample may run whole is followed both ways, and in each
+// slot one of them is drawn. So its whole packets are the very ones that it has with no sample.
 class Generator {
  public:
-  Generator(const Network& network, const Demand& demand, const Sources& sources,
-            const LocalShare& local_share);
+  Generator(const Network& network, const Demand& demand, const LocalShare& local_share);
 
   BirthGaps& gaps() { return gaps_; }
   const BirthGaps& gaps() const { return gaps_; }
@@ -57,6 +57,19 @@ class Generator {
                 GeneratorScratch& scratch, BirthBins& bins);
 
  private:
+  // Every flow's births, by one law.
+  struct Stream {
+    Stream(Sources given, bool whole);
+
+    Rounds::Pace pace_of(const Flow& flow) const {
+      return {sources.peak_packets_per_s(flow), sources.periods(flow)};
+    }
+
+    Sources sources;
+    bool is_whole;  // It has the flows of Slot::whole_flows, and the other has the rest.
+    HugeArray<FlowRecord> records;
+    Alarms alarms;
+  };
   struct Job {
     const Epoch& epoch;
     Block block;
@@ -65,12 +78,11 @@ class Generator {
     const BirthBins& bins;
     HostSet lost = 0;                               // BirthGaps::lost_at().
     size_t senders = 0, terminals = 0, births = 0;  // So far.
+    Stream* stream = nullptr;
   };
 
-  Rounds::Pace pace_of(const Flow& flow) const {
-    return {sources_.peak_packets_per_s(flow), sources_.periods(flow)};
-  }
-  void step_back(const Epoch& epoch, HostSet lost, uint32_t first, uint32_t end);
+  void step_back(const Job& job, uint32_t first, uint32_t end);
+  void draw_stream(Job& job, uint32_t first, uint32_t end);
   template <bool kFromGateways>
   void wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before);
   // For a ringing flow, by its name in Rounds: one whose packets this host books, and one whose packets it
@@ -84,12 +96,10 @@ class Generator {
 
   const Network& network_;
   const Demand& demand_;
-  const Sources& sources_;
   LocalShare local_share_;
   AccessLinks uplinks_;
   std::optional<BusyUplinks> busy_;  // If there are uplinks, and other hosts to trade them with.
-  HugeArray<FlowRecord> flows_;
-  Alarms alarms_;
+  std::vector<Stream> streams_;
   BirthGaps gaps_{network_.scenario()};
   std::vector<double> stops_ns_;  // For each entry.
 };

@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "model/scenario/peak_load.hh"
 #include "model/scenario/queue_horizon.hh"
 #include "model/traffic/gaps.hh"
 
@@ -161,13 +162,17 @@ void require_sound_sample(const Network& network, const Demand& demand) {
 }
 
 double share_for_sample(const Network& network, const Demand& demand) {
-  double in_sample = 0, as_whole = 0;
-  for (const Traffic& traffic : network.scenario().traffic) {
-    if (!traffic.can_be_sampled) continue;
-    in_sample += traffic.rate_bps / 8 / mean_lump_bytes(network.scenario(), traffic);
-    as_whole += traffic.rate_bps / 8 / mean_packet_bytes(traffic);
+  const Scenario& scenario = network.scenario();
+  PeakLoad sampled, all;
+  for (const std::span<const Flow> flows : demand.all_flows()) {
+    for (const Flow& flow : flows) {
+      const Traffic& traffic = scenario.traffic[flow.entry];
+      const double packets_per_s = flow.packets_per_s * weight_of(scenario, traffic);
+      all.add(traffic, packets_per_s);
+      if (traffic.can_be_sampled) sampled.add(traffic, packets_per_s);
+    }
   }
-  return as_whole > 0 ? as_whole / (as_whole + std::max(demand.packets_per_s() - in_sample, 0.0)) : 0;
+  return all.peak() > 0 ? sampled.peak() / all.peak() : 0;
 }
 
 }  // namespace skein

@@ -13,18 +13,18 @@ FlowState first_birth_after(const Bursts& bursts, Bursts::Piece piece, RunTime t
 
 }  // namespace
 
-Sources::Sources(const Scenario& scenario, const Demand& demand)
-    : demand_(demand), key_(key_of(scenario.seed, Purpose::kBirths)) {
+Sources::Sources(const Scenario& scenario, std::span<const Flow> flows, bool is_sampled)
+    : flows_(flows), key_(key_of(scenario.seed, Purpose::kBirths)) {
   for (const Traffic& traffic : scenario.traffic) {
     entries_.push_back({OnOff::of(traffic.on, traffic.off), traffic.start,
                         std::min(traffic.stop, RunTime{scenario.duration})});
-    if (weight_of(scenario, traffic) != 1)
+    if (is_sampled && weight_of(scenario, traffic) != 1)
       entries_.back().periods.born_share = mean_packet_bytes(traffic) / mean_lump_bytes(scenario, traffic);
   }
 }
 
 FlowState Sources::start(uint32_t flow_number) const {
-  const Flow& flow = demand_.flows()[flow_number];
+  const Flow& flow = flows_[flow_number];
   const uint64_t key = key_of(key_, flow_number);
   FlowState state{entries_[flow.entry].start, key};
   const Bursts bursts = bursts_of(flow);
@@ -47,17 +47,17 @@ Bursts::Piece Sources::piece_of(uint32_t flow_number, const FlowState& state) co
 }
 
 void Sources::step(uint32_t flow_number, FlowState& state) const {
-  state.step(gaps(demand_.flows()[flow_number], state));
+  state.step(gaps(flows_[flow_number], state));
   if (state.next_birth >= state.piece_end) skip_pieces(flow_number, state, state.piece_end);
 }
 
 void Sources::skip_pieces(uint32_t flow_number, FlowState& state, RunTime time) const {
-  state = first_birth_after(bursts_of(demand_.flows()[flow_number]), piece_of(flow_number, state), time);
+  state = first_birth_after(bursts_of(flows_[flow_number]), piece_of(flow_number, state), time);
 }
 
 // A draw follows from its counter alone, so steps can be undone.
 void Sources::step_back(uint32_t flow_number, FlowState& state, RunTime time) const {
-  const Flow& flow = demand_.flows()[flow_number];
+  const Flow& flow = flows_[flow_number];
   if (state.next_birth < time) return;
   const FlowState first = start(flow_number);
   if (first.next_birth >= time) {

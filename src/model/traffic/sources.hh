@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "model/traffic/bursts.hh"
@@ -25,8 +26,14 @@ struct FlowState {
 // step() gives from start() until stop().
 class Sources {
  public:
-  Sources(const Scenario& scenario, const Demand& demand);
+  Sources(const Scenario& scenario, const Demand& demand) : Sources(scenario, demand.flows(), true) {}
+  // Those of Demand::whole_flows(), if there are any. No flow has more packets than in these.
+  static Sources whole(const Scenario& scenario, const Demand& demand) {
+    return demand.whole_flows().empty() ? Sources{scenario, demand}
+                                        : Sources{scenario, demand.whole_flows(), false};
+  }
 
+  std::span<const Flow> flows() const { return flows_; }
   FlowState start(uint32_t flow_number) const;
   void step(uint32_t flow_number, FlowState& state) const;
   // Leaves the flow's piece, and any others that end by `time`, for the first birth after them.
@@ -61,6 +68,8 @@ class Sources {
     RunTime start{}, stop{};
   };
 
+  Sources(const Scenario& scenario, std::span<const Flow> flows, bool is_sampled);
+
   // Newton's method doubles the number of right bits at each round.
   static constexpr uint64_t kInverseStep = [] {
     uint64_t inverse = 1;
@@ -71,7 +80,7 @@ class Sources {
   // Without its first birth.
   Bursts::Piece piece_of(uint32_t flow_number, const FlowState& state) const;
 
-  const Demand& demand_;
+  std::span<const Flow> flows_;
   std::vector<Entry> entries_;
   uint64_t key_;
 };

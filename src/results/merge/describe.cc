@@ -2,6 +2,7 @@
 
 #include "model/scenario/read_lead.hh"
 #include "model/scenario/sample.hh"
+#include "results/merge/demands_table.hh"
 #include "results/merge/users_table.hh"
 
 namespace skein {
@@ -21,6 +22,7 @@ RunHeader describe_network(const Network& network) {
                    .endpoints = network.endpoints(),
                    .terminals = network.terminals()};
   header.user_entries = describe_users(scenario);
+  header.demand_ends = describe_demands(scenario);
   header.record_loads = scenario.control.records_loads;
   header.has_controller = scenario.control.has_controller();
   header.background = scenario.background;

@@ -6,6 +6,7 @@
 #include "results/merge/answers_file.hh"
 #include "results/merge/app_files.hh"
 #include "results/merge/change_log.hh"
+#include "results/merge/demands_table.hh"
 #include "results/merge/format_4_mirrors.hh"
 #include "results/merge/handover_totals.hh"
 #include "results/merge/loads_table.hh"
@@ -84,6 +85,8 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   summary.copies = sources.copies;
   std::ranges::move(warn_of_lost_output(sources, header, parts), std::back_inserter(summary.warnings));
   std::ranges::move(warn_of_other_sides(parts, summary), std::back_inserter(summary.warnings));
+  if (std::optional<std::string> cause = why_no_demands(header, parts, summary))
+    summary.warnings.push_back(std::move(*cause));
   return summary;
 }
 
@@ -113,6 +116,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   restore_host_states(summary, sources.saved_summary);
   write_one_sides_tables(header, parts, summary, folder);
   summary.users = merge_users(header, parts, summary, &folder);
+  if (selection.is_whole()) write_demands(header, parts, summary, folder);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {

@@ -159,6 +159,7 @@ std::optional<int64_t> sort_key(const Record& record) {
                                [](const Capture& capture) -> Key { return to_ns(capture.time); },
                                [](const PathSample& path) -> Key { return to_ns(path.time); },
                                [](const UserSecond& users) -> Key { return users.second; },
+                               [](const DemandRows& some) -> Key { return some.first; },
                                [](const LinkLoads& loads) -> Key { return to_ns(loads.start); },
                                [](const LoggedAnswer& answer) -> Key { return to_ns(answer.holds_from); },
                                [](const Waits& waits) -> Key { return waits.second(); },

@@ -8,7 +8,8 @@ namespace skein {
 namespace {
 
 // A Part keeps only their keys.
-constexpr Kinds kOnlyInTables = kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads>;
+constexpr Kinds kOnlyInTables =
+    kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads, DemandRows>;
 
 void raise_entry(LastEntries& entries, NodeId node, RunTime sent) {
   RunTime& last = entries.at({node}, sent);

@@ -36,12 +36,14 @@ void Comparison::add(const Ending& recorded, const Ending& replayed) {
 }
 
 void Comparison::judge_answer() {
+  const std::string_view claim = run_.exact ? "exact" : "repeatable";
   if (run_.in_order && judged_.all.identical < judged_.all.packets) {
-    differences_.push_back(fmt::format("the run says that it was exact, but {} of {} real packets differ",
+    differences_.push_back(fmt::format("the run says that it was {}, but {} of {} real packets differ", claim,
                                        judged_.all.packets - judged_.all.identical, judged_.all.packets));
   }
   if (run_.in_order && is_digest_comparable() && run_.digest != replay_.digest)
-    differences_.emplace_back("the run says that it was exact, but its synthetic digest differs");
+    differences_.push_back(
+        fmt::format("the run says that it was {}, but its synthetic digest differs", claim));
   std::ranges::move(judged_.differences(header_), std::back_inserter(differences_));
   if (!differences_.empty() && run_.version != replay_.version) {
     differences_.push_back(

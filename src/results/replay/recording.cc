@@ -48,7 +48,7 @@ RunTime first_lost_with_host(const fs::path& folder, const RunHeader& header) {
 RunFacts::RunFacts(const fs::path& folder) try {
   const auto summary = read_summary(folder);
   run = summary.at("run");
-  version = summary.at("version");
+  version = release_of(summary);
   if (summary.value("part_format", 1) == 1) {
     throw InputError(fmt::format(
         "run {} cannot be replayed: skein {} did not record all that decides a packet's fate, and its links "
@@ -66,7 +66,8 @@ RunFacts::RunFacts(const fs::path& folder) try {
   const auto& counts = summary.at("synthetic");
   synthetic.offered = counts.at("offered");
   synthetic.lost = synthetic.offered - counts.at("delivered").get<uint64_t>();
-  if (const auto& delay = counts.at("mean_delay_ns"); !delay.is_null() && synthetic.lost < synthetic.offered)
+  const auto& delay = counts.at(counts.contains("rough_delay_ns") ? "rough_delay_ns" : "mean_delay_ns");
+  if (!delay.is_null() && synthetic.lost < synthetic.offered)
     synthetic.mean_delay = Nanos{delay.get<int64_t>()};
   synthetic.is_mixed = counts.contains("mixed");
   digest = counts.at("digest");

@@ -8,6 +8,7 @@
 
 #include "base/data_folder.hh"
 #include "base/errors.hh"
+#include "record/run_records.hh"
 #include "results/merge/flows.hh"
 #include "results/report/busiest.hh"
 #include "results/report/handover_rows.hh"
@@ -257,6 +258,14 @@ Json read_summary(const fs::path& folder) {
     throw InputError(fmt::format("{} is damaged or not of format {}; fetch the result again", path.string(),
                                  kResultFormat));
   return summary;
+}
+
+std::string release_of(const Json& summary) {
+  const std::string version = summary.at("version");
+  const uint32_t format = summary.value("part_format", 1U);
+  return version != SKEIN_VERSION || format == kPartFormat
+             ? version
+             : fmt::format("{} (part format {})", version, format);
 }
 
 uint64_t expired_left_out(const Json& summary) {

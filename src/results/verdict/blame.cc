@@ -24,8 +24,24 @@ double share_of(Nanos part, Nanos whole) {
 
 // Any guest loses up to a tenth of a core in pieces too short to make anything late, and the kernel's count
 // does not tell those from the rest.
-Nanos surely_stolen(const Waits& waits) {
+Nanos stolen_past_usual(const Waits& waits) {
   return std::max(waits.stolen_from_threads - waits.span / 10, Nanos{0});
+}
+
+// The long stretches for which threads were away with no other thread on their cores, as far as time was
+// stolen, and if that is most of their absence.
+Nanos stolen_in_stretches(const Waits& waits) {
+  const Nanos seen = std::min(waits.stolen_from_threads, waits.absent - waits.queued);
+  return 2 * seen > waits.absent ? seen : Nanos{0};
+}
+
+Nanos surely_stolen(const Waits& waits) {
+  return std::max(stolen_past_usual(waits), stolen_in_stretches(waits));
+}
+
+// Threads that share cores with applications always wait for them, but mostly too briefly to matter.
+Nanos surely_crowded(const Waits& waits) {
+  return waits.threads > 0 ? std::min(waits.crowded, waits.queued) : waits.crowded;
 }
 
 bool accounts_for(Nanos time, Nanos lateness) { return 2 * time >= lateness; }
@@ -51,12 +67,14 @@ Cause chief_cause(const HostFacts& host) {
   const Nanos for_threads = waits.for_workers + waits.for_edge;
   // A guest's kernel may count stolen time as its thread's own work. The short pieces are spread over the
   // whole span, so few of them fall in a burst.
-  const Nanos miscounted = std::min(waits.stolen_from_threads, surely_stolen(waits) + kShortPiece);
+  const Nanos miscounted = std::min(waits.stolen_from_threads, stolen_past_usual(waits) + kShortPiece);
   const Nanos load = waits.is_full() || was_full_when_late(host)
                          ? waits.for_workers
                          : std::max(waits.self_made - miscounted, Nanos{0});
-  const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, std::min(surely_stolen(waits), for_threads)},
-                                         {Cause::kApplications, std::min(waits.crowded, for_threads)},
+  const Nanos stolen = std::max(std::min(stolen_past_usual(waits), for_threads),
+                                std::min(stolen_in_stretches(waits), for_threads - waits.self_made));
+  const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, stolen},
+                                         {Cause::kApplications, std::min(surely_crowded(waits), for_threads)},
                                          {Cause::kLinkState, waits.for_link_state},
                                          {Cause::kEdge, waits.for_edge},
                                          {Cause::kLoad, load},
@@ -141,6 +159,12 @@ class Inquiry {
     };
     const uint64_t at_endpoints = totals.real_late_at_endpoints, by_skein = totals.real_late - at_endpoints;
     if (at_endpoints > by_skein) {
+      // Nothing watches those cores. A packet needs two, and each is taken to have lost as much as a thread.
+      const double robbed = 2 * share_of(surely_stolen(host.waits), host.waits.threads * host.waits.span);
+      if (2 * robbed * static_cast<double>(totals.real.delivered) >= static_cast<double>(at_endpoints))
+        return say(Cause::kHypervisor, at_endpoints,
+                   "waited for their endpoints' cores, while the hypervisor kept taking cores away. Use "
+                   "another machine.");
       return say(Cause::kApplications, at_endpoints,
                  "waited for the cores that run their endpoints' network stacks. Send fewer, leave the "
                  "applications more cores, or stop other work.");
@@ -155,7 +179,8 @@ class Inquiry {
         accounts_for(surely_stolen(host.waits), totals.releases.max_late))
       return say(Cause::kHypervisor, stalled,
                  "waited for threads whose cores the hypervisor had taken. Use another machine.");
-    if (host.waits.crowded > Nanos{0} && accounts_for(host.waits.crowded, totals.releases.max_late))
+    if (surely_crowded(host.waits) > Nanos{0} &&
+        accounts_for(surely_crowded(host.waits), totals.releases.max_late))
       return say(Cause::kApplications, stalled,
                  fmt::format("waited for threads that applications kept from their cores. {}", kForCrowding));
     return say(
@@ -177,11 +202,10 @@ class Inquiry {
   static constexpr uint64_t kRealCost = 30;
   bool is_mostly_real() const { return kRealCost * totals_.real.offered > totals_.synthetic.offered; }
 
-  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its one thread for real
-  // hops is full at about 400,000 packets a second: journal/a-light-front.md.
+  // It hides the workers' bursts and stalls, but adds nothing to their mean pace. Its front and its feed take
+  // about a fifth of the cores: journal/a-front-with-room.md.
   bool lead_would_help(Cause cause, const HostFacts& host) const {
-    constexpr double kMostLoad = 0.8, kMostRealPerS = 100e3;
-    if (static_cast<double>(totals_.real.offered) > kMostRealPerS * to_seconds(host.waits.span)) return false;
+    constexpr double kMostLoad = 0.8;
     return header_.allows_lead && !header_.background.has_lead() && totals_.real.offered > 0 &&
            !is_mostly_real() && host.waits.mean_load < kMostLoad &&
            (cause == Cause::kLoad || cause == Cause::kStalls || cause == Cause::kHypervisor);
@@ -205,9 +229,13 @@ class Inquiry {
     const double present = header_.background.sample;
     if (header_.background.has_lead())
       return how +
-             " With a lead, one thread forwards the real packets and the background that they meet: raise "
+             " With a lead, the front forwards the real packets and the background that they meet: add "
+             "cores, raise "
              "`background.hot`, or try a sample in place of the lead.";
     if (header_.least_sample > present * kBearableLoad / need) return how + " Add cores or hosts.";
+    // How much would run whole for their sake follows from the routes.
+    if (totals_.real.offered > 0)
+      return how + " Add cores or hosts, or ask `skein check` for a sample that fits.";
     return how + fmt::format(" Try `--sample {:.2g}`, or add cores or hosts.",
                              std::max(header_.least_sample, present * kEasyLoad / need));
   }
@@ -223,7 +251,7 @@ class Inquiry {
             is_alone() ? "Use another machine." : "Leave it out.");
       case Cause::kApplications:
         return fmt::format("and its applications kept its threads from their cores for {:.0f} ms. {}",
-                           ms(waits.crowded), kForCrowding);
+                           ms(surely_crowded(waits)), kForCrowding);
       case Cause::kLinkState:
         return fmt::format("waiting for link state. {}", kForLinkState);
       case Cause::kEdge:
@@ -238,6 +266,7 @@ class Inquiry {
       case Cause::kNetwork:
       case Cause::kRough:
       case Cause::kLumps:
+      case Cause::kSlack:
         break;
     }
     return "because its packets were slow to reach the others. Leave it out.";
@@ -281,8 +310,8 @@ class Inquiry {
 }  // namespace
 
 std::string_view name_of(Cause cause) {
-  return std::array<std::string_view, 9>{"hypervisor", "load",         "stalls", "edge", "link_state",
-                                         "network",    "applications", "rough",  "lumps"}
+  return std::array<std::string_view, 10>{"hypervisor", "load",         "stalls", "edge",  "link_state",
+                                          "network",    "applications", "rough",  "lumps", "slack"}
       .at(index_of(cause));
 }
 

@@ -18,7 +18,8 @@ struct Blame {
     kNetwork,
     kApplications,
     kRough,
-    kLumps
+    kLumps,
+    kSlack
   };
 
   Cause cause = Cause::kStalls;

@@ -271,6 +271,25 @@ void warn_of_platforms(Summary& summary, bool has_tcp) {
                   fmt::join(forcing, ", ")));
 }
 
+// A sample's figure is sure only if lumps and chance together leave it within the limit. Parking shifts flows
+// against each other, and no count bounds what that does: journal/bugs/unsure-synthetic-shares.md.
+void find_unsure_figures(Summary& summary) {
+  const Background& background = summary.background;
+  const FateCounts& fates = summary.totals.synthetic;
+  if (summary.part_format < 10) return;
+  summary.has_unsure_shares = summary.has_unsure_delay = background.has_slack() && summary.hosts.size() > 1;
+  if (background.sample == 1 || fates.offered == 0 || background.withheld == Background::Withheld::kShares)
+    return;
+  LumpEffect error = effect_of_chance(summary.totals, summary.mean_delay_ns, background.sample);
+  // Which flows' packets a full queue drops turns on the finest timing, so each drop is in doubt.
+  error.loss += static_cast<double>(fates.queue_full) / static_cast<double>(fates.offered);
+  if (const auto lumps = std::ranges::find(summary.lump_effects, kSampledPackets, &LumpEffect::name);
+      lumps != summary.lump_effects.end())
+    error.wait += lumps->wait;
+  summary.has_unsure_shares |= error.loss > kMostLossOff;
+  summary.has_unsure_delay |= error.of_limit() > 1 && background.withheld == Background::Withheld::kNothing;
+}
+
 Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, const Sides& sides,
                   const Evidence* evidence) {
   Summary summary = from_header(header);
@@ -321,6 +340,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
   summary.repeatable = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
   summary.background = header.background;
+  find_unsure_figures(summary);
   if (header.background.has_lead() && header.hosts.size() > 1 && !header.host_of_endpoint.empty())
     summary.front_host = host_name(header, header.host_of_endpoint.front());
   summary.exact = summary.repeatable && header.background.is_exact();

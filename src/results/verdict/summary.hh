@@ -82,6 +82,8 @@ struct Summary {
   bool repeatable = false;  // Nor has a fault changed a fate.
   bool exact = false;       // Nor is any setting of `background` on.
   Background background;
+  // Whether slack or a sample may have moved those synthetic figures by over the limit.
+  bool has_unsure_shares = false, has_unsure_delay = false;
   std::string front_host;  // With a lead on several hosts, the one that has the endpoints.
   Proof proof = Proof::kNotNeeded;
   std::string replay_of;

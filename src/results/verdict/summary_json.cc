@@ -149,6 +149,7 @@ void add_counts(Json& json, const Summary& summary) {
         summary.background.withheld != Background::Withheld::kNothing ? Json{} : Json(summary.mean_delay_ns)},
        {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
   if (summary.background.withheld == Background::Withheld::kShares) json["synthetic"]["mixed"] = true;
+  if (summary.has_unsure_shares) json["synthetic"]["unsure"] = true;
   for (const LumpEffect& one : summary.lump_effects)
     json["lumps"].push_back(
         {{"of", one.name}, {"packets", one.packets}, {"wait_ns", one.wait.count()}, {"loss", one.loss}});
@@ -156,6 +157,12 @@ void add_counts(Json& json, const Summary& summary) {
   if (summary.part_format > 8 && summary.hosts.size() > 1)
     json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
   if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
+  if (totals.synthetic_displaced > 0) json["synthetic"]["displaced"] = totals.synthetic_displaced;
+  if (summary.has_unsure_delay) {
+    Json& synthetic = json["synthetic"];
+    synthetic["rough_delay_ns"] = Json(synthetic["mean_delay_ns"]);
+    synthetic["mean_delay_ns"] = nullptr;
+  }
   if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},

@@ -189,20 +189,16 @@ class Judge {
                                     node_name(header_, ends.second), share.percent(), among_pairs(count)));
   }
 
-  // Likewise. An error in a wait is in proportion to a lump's size, but one in loss is not.
+  // Likewise.
   void check_lumps() {
     const std::vector<LumpEffect>& all = summary_.lump_effects;
     const auto count = std::ranges::count_if(all, [](const LumpEffect& one) { return one.of_limit() > 1; });
     if (count == 0) return;
     const LumpEffect& worst = all.front();
     if (summary_.verdict < Verdict::kLate) {
-      const double enough = 1 / (1 + (1 / header_.background.sample - 1) / (2 * worst.of_limit()));
-      summary_.blame = {
-          Blame::Cause::kLumps, "",
-          fmt::format("Packets met queues that were full, or nearly, where a sample's lumps matter. {}",
-                      enough > 0.5 || std::ranges::max(all, {}, &LumpEffect::loss).loss > kMostLossOff
-                          ? "Run the whole load."
-                          : fmt::format("Try `--sample {:.2g}`, or the whole load.", enough))};
+      summary_.blame = {Blame::Cause::kLumps, "",
+                        "Packets met queues that were full, or nearly, where a sample's lumps matter. " +
+                            remedy_for(worst, header_.background.sample)};
     }
     add(Verdict::kLate,
         fmt::format(
@@ -210,6 +206,33 @@ class Judge {
             "{:.1f} points{}",
             worst.name, 1e3 * to_seconds(worst.wait), 100 * worst.loss,
             count > 1 ? fmt::format("; {} more sets are over the limits", count - 1) : ""));
+  }
+
+  // Likewise.
+  void check_slack() {
+    constexpr double kMostDisplaced = 0.02;
+    const Totals& totals = summary_.totals;
+    const auto fail = [&](std::string reason, std::string advice) {
+      if (summary_.verdict < Verdict::kLate) summary_.blame = {Blame::Cause::kSlack, "", std::move(advice)};
+      add(Verdict::kLate, std::move(reason));
+    };
+    const double displaced = static_cast<double>(totals.synthetic_displaced) /
+                             static_cast<double>(std::max<uint64_t>(totals.synthetic.offered, 1));
+    if (displaced > kMostDisplaced) {
+      const double enough_ms = 1e3 * to_seconds(header_.background.slack) * kMostDisplaced / displaced / 2;
+      fail(fmt::format("slack displaced {:.3g}% of the synthetic packets, so their loss may be that far off",
+                       100 * std::min(displaced, 1.0)),
+           fmt::format("Too many packets were parked as routes changed or traffic stopped. {}",
+                       enough_ms < 1 ? "Run with no slack."
+                                     : fmt::format("Try a slack of {:.0f} ms, or none.", enough_ms)));
+    }
+    if (totals.synthetic_copied_late > 0 && totals.real.offered > 0) {
+      fail(fmt::format("the front got {} synthetic packets after their true times",
+                       totals.synthetic_copied_late),
+           "Packets were parked for over a third of the lead, or over 16 times. Use a longer lead, less "
+           "slack, "
+           "or fewer hosts.");
+    }
   }
 
  private:
@@ -443,6 +466,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
   rules.check_lateness(evidence);
   if (evidence != nullptr) rules.check_rough(evidence->packets.rough);
   rules.check_lumps();
+  rules.check_slack();
 }
 
 }  // namespace skein

@@ -9,6 +9,7 @@
 #include "cluster/capacity/preview.hh"
 #include "cluster/run/core_affinity.hh"
 #include "model/placement/endpoint_placement.hh"
+#include "model/scenario/read_slack.hh"
 #include "model/scenario/without_terminals.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
@@ -17,6 +18,7 @@
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/run_arguments.hh"
 #include "tools/client/dry_run.hh"
+#include "tools/client/image_digests.hh"
 #include "tools/client/result_folder.hh"
 #include "tools/sweep/possible_checks.hh"
 
@@ -51,6 +53,9 @@ class CheckCommand final : public Command {
   ExitStatus run() override {
     if (!given_.out.empty()) try_result_folder(given_.out);
     given_.view.check();
+    given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
+    if (!given_.options.offline)
+      given_.scenario.overrides.digest_of_image = digests_of_images(given_.scenario.file);
     const ScenarioFile file(given_.scenario.file);
     auto [scenario, bundle] = file.load(given_.scenario.overrides);
     refuse_impossible_checks(scenario);
@@ -81,6 +86,8 @@ class CheckCommand final : public Command {
   bool knows_hosts() const { return !given_.hosts.cluster.empty() || given_.hosts.count > 0; }
 
   void check_for_run(const Network& network, const std::vector<HostSpec>& hosts) const {
+    if (given_.scenario.overrides.has_real_packets)
+      check_slack_with_real_packets(network.scenario().background);
     if (!given_.packets.empty()) check_listed_entries(network, given_.packets);
     if (!given_.options.offline && std::ranges::all_of(hosts, &HostSpec::is_loopback))
       check_congestion_controls(network.scenario());

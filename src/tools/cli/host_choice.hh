@@ -26,6 +26,7 @@ struct HostChoice {
 
   unsigned count = 0;  // 0 means one here, or all of a cluster.
   std::filesystem::path cluster;
+  double patience_s = to_seconds(OutageWait::kUsualPatience);
 };
 
 }  // namespace skein

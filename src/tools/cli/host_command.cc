@@ -1,7 +1,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "base/thread_failures.hh"
+#include <utility>
+
 #include "cluster/host/host.hh"
 #include "cluster/host/signals.hh"
 #include "cluster/host/whereabouts.hh"
@@ -16,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kLookUp = 100ms;
-constexpr Nanos kRepairInterval = 5s;
+constexpr Nanos kBetweenSlices = 1ms;  // So that a client's request gets its turn at the store.
 
 class HostCommand final : public Command {
  public:
@@ -36,30 +37,35 @@ class HostCommand final : public Command {
     options_.cluster = load_cluster(cluster_);
     HostSpec& spec = options_.cluster.hosts[index_of(options_.cluster.find(options_.name))];
     if (!data_.empty()) spec.data = std::filesystem::absolute(data_);
-    options_.shared_store.empty() ? serve_cluster(spec, signals) : serve_one_run(signals);
+    if (options_.shared_store.empty()) {
+      for (std::optional<HostOptions> next = options_; next;) next = serve_cluster(*next, signals);
+    } else {
+      serve_one_run(signals);
+    }
     return ExitStatus::kOk;
   }
 
  private:
-  void serve_cluster(const HostSpec& spec, SignalQueue& signals) const {
-    Host host(options_);
-    if (!data_.empty()) note_whereabouts(options_.cluster, spec.name, spec.data);
-    if (!options_.is_by_cluster_up && !spec.is_loopback()) remember_place(options_.cluster, spec, spec.data);
+  // Returns what it is to restart with, if anything.
+  std::optional<HostOptions> serve_cluster(const HostOptions& options, SignalQueue& signals) const {
+    const HostSpec& spec = options.cluster[options.cluster.find(options.name)];
+    Host host(options);
+    if (!data_.empty()) note_whereabouts(options.cluster, spec.name, spec.data);
+    if (!options.is_by_cluster_up && !spec.is_loopback()) remember_place(options.cluster, spec, spec.data);
     spdlog::info("{} is listening at {}:{}", spec.name, spec.address, spec.port);
     for (const std::string& trouble : host.restore()) spdlog::warn("{}", trouble);
-    fmt::print("ready: {} at {}:{}, with its data in {}\n", spec.name, spec.address, spec.port,
-               spec.data.string());
-    std::fflush(stdout);
 
-    for (Deadline repair = after(kRepairInterval); !host.is_told_to_shut_down() && !signals.wait(kLookUp);) {
-      if (std::chrono::steady_clock::now() < repair) continue;
-      try {
-        host.maintain();
-      } catch (const std::exception& error) {
-        spdlog::warn("the store's upkeep failed, and will be tried again: {}", cause_of(error));
+    bool is_ready = false;
+    for (Nanos pause{0}; !signals.wait(pause) && !host.is_told_to_shut_down();) {
+      if (host.is_checked() && !std::exchange(is_ready, true)) {
+        fmt::print("ready: {} at {}:{}, with its data in {}\n", spec.name, spec.address, spec.port,
+                   spec.data.string());
+        std::fflush(stdout);
       }
-      repair = after(kRepairInterval);
+      if (std::optional<HostOptions> next = host.successor()) return next;
+      pause = host.maintain() ? kBetweenSlices : kLookUp;
     }
+    return std::nullopt;
   }
 
   void serve_one_run(SignalQueue& signals) const {

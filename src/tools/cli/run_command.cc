@@ -13,6 +13,7 @@
 #include "tools/cli/run_arguments.hh"
 #include "tools/cli/run_judgement.hh"
 #include "tools/client/client.hh"
+#include "tools/client/image_digests.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/launch.hh"
 #include "tools/client/private_cluster.hh"
@@ -40,6 +41,9 @@ class RunCommand final : public Command {
 
   ExitStatus run() override {
     if (!given_.options.offline) given_.scenario.overrides.congestion_control = default_congestion_control();
+    given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
+    if (!given_.options.offline)
+      given_.scenario.overrides.digest_of_image = digests_of_images(given_.scenario.file);
     auto [scenario, bundle] = given_.scenario.load_and_warn();
     RunJudgement judgement(scenario, given_.strict);
     if (!scenario.events.empty()) check_against_sky(scenario);

@@ -9,6 +9,7 @@
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/options.hh"
 #include "tools/cli/whole_number.hh"
+#include "tools/client/image_digests.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/sweep.hh"
@@ -52,6 +53,8 @@ class SweepCommand final : public Command {
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
     if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
+    scenario_.overrides.has_real_packets = !request_.options.offline;
+    if (!request_.options.offline) scenario_.overrides.digest_of_image = digests_of_images(scenario_.file);
     std::optional<unsigned> hosts;
     if (request_.hosts > 0 || request_.cluster.empty()) hosts = std::max(request_.hosts, 1U);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
@@ -61,7 +64,7 @@ class SweepCommand final : public Command {
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
-    const std::vector<Job> jobs = make_jobs(plan, request_);
+    const Jobs jobs = make_jobs(plan, request_);
     const SweepFolder folder(out_);
     Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));

@@ -102,7 +102,9 @@ StoredEnd Client::end_of(const std::string& run) const {
 
 ClusterResults& Client::cluster_results() {
   try {
-    return cluster_results_ ? *cluster_results_ : cluster_results_.emplace(*directory_, replies());
+    if (!cluster_results_) cluster_results_.emplace(*directory_, replies());
+    if (outage_) cluster_results_->bear(*outage_);
+    return *cluster_results_;
   } catch (const Unreachable& error) {
     throw NotSaved(error.what());
   }
@@ -179,12 +181,26 @@ bool Client::is_better_left_a_draft(const Listing& draft) const {
   return true;
 }
 
+void Client::wait_if_cut_off(const std::string& run) {
+  while (outage_ && std::ranges::none_of(replies_, &Reply::has_spoken) && !outage_->wait().answering.empty())
+    replies_ = directory_.value().call_roll(run);
+}
+
+bool Client::finds_again(const std::string& run) {
+  replies_.clear();
+  wait_if_cut_off(run);
+  return std::ranges::any_of(std::exchange(replies_, {}), [&](const Reply& reply) {
+    return reply.status && (reply.status->run == run || reply.status->word_on == run);
+  });
+}
+
 // Hosts that this client cannot see may be in reach of one that it can, which then says that the run goes on.
 StoredRun Client::conclude(const std::string& run, bool shows_progress) {
   if (!directory_) return only_run_of(results().conclude(run));
   if (replies_.empty()) replies_ = directory_->call_roll(run);
   for (std::vector<size_t> named;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
     cluster_results_.reset();
+    wait_if_cut_off(run);
     if (Listing listing = cluster_results().draft_of_up_side(run); !listing.runs.empty()) {
       if (!is_better_left_a_draft(listing)) {
         StoredRun stored = only_run_of(cluster_results().commit(run, std::move(listing)));

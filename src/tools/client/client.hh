@@ -28,6 +28,11 @@ class Client {
 
   bool has_cluster() const { return directory_.has_value(); }
 
+  // For a client that starts a run: conclude() and fetch() wait so long if no host of the cluster answers.
+  void bear_outages(Nanos patience) { outage_ = std::make_shared<OutageWait>(directory_.value(), patience); }
+  // After a start whose outcome is unknown: whether some host is in the run, or was.
+  bool finds_again(const std::string& run);
+
   // For the run with this id, or with "" the only one. Nothing if this machine has no such run; a cluster
   // always has a watcher, whose poll() tells. Throws InputError if "" could mean several.
   std::optional<Watcher> watch(const std::string& run = {}) const;
@@ -66,12 +71,14 @@ class Client {
  private:
   const std::vector<Reply>& replies();
   ClusterResults& cluster_results();
+  void wait_if_cut_off(const std::string& run);
   // Says why, if so.
   bool is_better_left_a_draft(const Listing& draft) const;
   std::vector<std::string> running_ids();
   std::string resolve(const std::string& run, bool to_remove);
 
   std::optional<HostDirectory> directory_;
+  std::shared_ptr<OutageWait> outage_;
   std::vector<Reply> replies_;
   std::optional<Store> store_;
   std::optional<Archive> archive_;

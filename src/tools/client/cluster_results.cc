@@ -14,6 +14,16 @@
 namespace skein {
 namespace {
 
+class HostFellSilent : public NotSaved {
+ public:
+  using NotSaved::NotSaved;
+};
+
+bool is_silence(const std::runtime_error& error) {
+  return dynamic_cast<const HostFellSilent*>(&error) != nullptr ||
+         dynamic_cast<const WireError*>(&error) != nullptr;
+}
+
 ClusterResults::Call calls_through(HostDirectory directory) {
   return [directory = std::move(directory)](size_t host, const ControlMessage& request, const auto& hear) {
     try {
@@ -30,7 +40,7 @@ ClusterResults::Call calls_through(HostDirectory directory) {
     } catch (const Refused&) {
       throw;
     } catch (const WireError& silence) {
-      throw NotSaved(silence.what());
+      throw HostFellSilent(silence.what());
     }
   };
 }
@@ -98,8 +108,8 @@ ClusterResults::ClusterResults(const HostDirectory& directory, const std::vector
 
 void ClusterResults::try_hosts(const std::vector<size_t>& hosts, const std::function<bool(size_t)>& attempt) {
   std::exception_ptr first_failure;
-  bool is_mistake = false;
-  for (std::vector<size_t> left = hosts;; scheduler_.sleep(kAskAgainAfter)) {
+  bool is_mistake = false, is_first_round = true;
+  for (std::vector<size_t> left = hosts, silent;; scheduler_.sleep(kAskAgainAfter)) {
     std::string delay;
     for (const size_t host : std::exchange(left, {})) {
       try {
@@ -111,17 +121,33 @@ void ClusterResults::try_hosts(const std::vector<size_t>& hosts, const std::func
         left.push_back(host);
         delay = refusal.what();
       } catch (const std::runtime_error& error) {
+        if (is_silence(error)) silent.push_back(host);
         if (first_failure) continue;
         first_failure = std::current_exception();
         is_mistake = dynamic_cast<const InputError*>(&error) != nullptr;
       }
     }
-    if (left.empty() || is_mistake) break;
+    if (is_mistake) break;
+    if (left.empty()) {
+      left = those_back(std::exchange(silent, {}), std::exchange(is_first_round, false));
+      if (left.empty()) break;
+      continue;
+    }
     // A simulation has no user.
     if (!roll_.empty() && !std::exchange(has_told_of_wait_, true))
       remark("skein: waiting, since {}\n", delay);
   }
   if (first_failure) std::rethrow_exception(first_failure);
+}
+
+// The client's network may have come back just before the roll call. But a host that answers that and
+// nothing else gets only one more chance.
+std::vector<size_t> ClusterResults::those_back(std::vector<size_t> silent, bool is_first_round) {
+  if (outage_ == nullptr || silent.empty()) return {};
+  const OutageWait::Outcome outcome = outage_->wait();
+  if (!outcome.was_cut_off && !is_first_round) return {};
+  std::erase_if(silent, [&](size_t host) { return std::ranges::count(outcome.answering, host) == 0; });
+  return silent;
 }
 
 template <typename Answer>

@@ -4,6 +4,7 @@
 
 #include "base/scheduler.hh"
 #include "tools/client/host_directory.hh"
+#include "tools/client/outage.hh"
 
 namespace skein {
 
@@ -21,6 +22,9 @@ class ClusterResults final : public Results {
   ClusterResults(const HostDirectory& directory, std::vector<size_t> hosts);
   // Uses the hosts that answered.
   ClusterResults(const HostDirectory& directory, const std::vector<Reply>& replies);
+
+  // From now on, a call that meets an outage waits for its end. `outage` must outlive this.
+  void bear(OutageWait& outage) { outage_ = &outage; }
 
   Listing list(const std::vector<std::string>& running) override;
   Listing list_one(const std::string& run) override;
@@ -42,6 +46,7 @@ class ClusterResults final : public Results {
   // Stops at the first host for which `attempt` returns true. Throws the first failure if none does.
   // Hosts that are catching up are waited for only then, and not if another has found fault with the request.
   void try_hosts(const std::vector<size_t>& hosts, const std::function<bool(size_t)>& attempt);
+  std::vector<size_t> those_back(std::vector<size_t> silent, bool is_first_round);
   template <typename Answer>
   Answer ask(size_t host, const ControlMessage& request);
   template <typename Answer>
@@ -57,6 +62,7 @@ class ClusterResults final : public Results {
   Call call_;
   std::vector<size_t> hosts_;  // The last one that served comes first.
   Scheduler& scheduler_;
+  OutageWait* outage_ = nullptr;
   std::vector<Reply> replies_;  // If it was given them.
   std::vector<std::string> roll_;
   bool has_told_of_wait_ = false;

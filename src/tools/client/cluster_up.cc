@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <regex>
 
 #include "base/decimal.hh"
@@ -89,6 +90,7 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
 struct Followed {
   std::vector<std::string> trouble;
   bool is_handed_over = false;
+  std::vector<std::unique_ptr<HostHold>> holds;  // So that no host restarts while it is being asked.
 };
 
 // No host is stopped for a restart while one that has left the file still has something to hand over.
@@ -112,11 +114,32 @@ Followed follow_the_file(const HostDirectory& directory, const HostCensus& censu
       return {trouble};
     }
   }
+  std::vector<std::unique_ptr<HostHold>> holds(directory.size());
   const auto restart = [&](size_t host) {
-    if (census.setup(host) || trouble.empty()) restart_host_if_outdated(directory, host, census, shell);
+    if (census.setup(host) || trouble.empty())
+      holds[host] = restart_host_if_outdated(directory, host, census, shell);
   };
   std::ranges::move(step_each_host(directory.size(), restart), std::back_inserter(trouble));
-  return {trouble, true};
+  return {trouble, true, std::move(holds)};
+}
+
+std::vector<std::string> repair_each_host(const HostDirectory& directory, bool is_handed_over) {
+  constexpr std::chrono::seconds kSaysWhyAfter{10};
+  std::future<std::vector<std::string>> trouble = std::async(std::launch::async, [&] {
+    return trouble_from_each(directory, AskRepair{is_handed_over, AskRepair::Reads::kUnread});
+  });
+  while (trouble.wait_for(kSaysWhyAfter) == std::future_status::timeout) {
+    std::vector<size_t> checking;
+    for (size_t host = 0; const Reply& reply : directory.survey()) {
+      if (reply.status && reply.status->is_checking) checking.push_back(host);
+      ++host;
+    }
+    if (checking.empty()) continue;
+    remark("skein: waiting for the check of the store on {}, which goes on between runs\n",
+           directory.names_of(checking));
+    break;
+  }
+  return trouble.get();
 }
 
 }  // namespace
@@ -148,7 +171,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const auto add = [&](std::vector<std::string> lines) {
     std::ranges::move(lines, std::back_inserter(trouble));
   };
-  add(trouble_from_each(directory, AskRepair{followed.is_handed_over}));
+  add(repair_each_host(directory, followed.is_handed_over));
 
   const std::vector<Reply> replies = directory.survey();
   try {

@@ -17,8 +17,8 @@ struct UpReport {
 };
 
 // Starts the hosts that are not running, retires those that have left the file, restarts those that go by an
-// earlier one, and waits until each has restored its copies. Throws if a start is refused, after telling the
-// other trouble.
+// earlier one, and waits until each has read what is unread and restored its copies. Throws if a start is
+// refused, after telling the other trouble.
 UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell);
 
 }  // namespace skein

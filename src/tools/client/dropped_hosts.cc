@@ -95,7 +95,7 @@ std::vector<std::string> take_over(const HostDirectory& staying, std::vector<Hos
   return take_over(HostDirectory(std::move(able)), std::move(givers), with_removals, lapsed);
 }
 
-// A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
+// This repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
 // trouble says nothing yet, since the hosts go by different files.
 std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<FormerHost> former) {
   std::erase_if(former, [&](const FormerHost& host) {
@@ -103,8 +103,10 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
   });
   const HostDirectory leaving = directory_of(staying.cluster(), former);
   for (const HostDirectory* const hosts : {&leaving, &staying}) {
-    in_parallel(hosts->size(),
-                [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
+    in_parallel(hosts->size(), [&](size_t host) {
+      return hosts->ask_patiently<Done>(*hosts->connect(host),
+                                        AskRepair{.reads = AskRepair::Reads::kEverything});
+    });
   }
   const std::vector<std::string> not_passed_on =
       trouble_from_each(leaving, AskPassOn{staying.cluster().hosts});

@@ -96,8 +96,8 @@ double headroom_of(const Preview& preview) {
   double least = INFINITY;
   for (size_t host = 0; host < preview.needs.size(); ++host) {
     const HostNeeds& needs = preview.needs[host];
-    least = std::min(least, preview.rooms[host].workers > 0 ? most_busy(preview.needs.size()) / needs.busy
-                                                            : needs.work_headroom);
+    least =
+        std::min(least, preview.rooms[host].workers > 0 ? needs.most_busy / needs.busy : needs.work_headroom);
   }
   return least;
 }
@@ -112,13 +112,18 @@ bool is_worth_timing(const Preview& preview, const RunOptions& options) {
   return free_cores(cores) + kSlightWork >= static_cast<double>(std::min(workers, cores.size()));
 }
 
-// With so many times its synthetic packets: as a sample where one would do that, and else on other links.
-ScenarioBundle with_load(const Preview& preview, const ScenarioBundle& bundle, double factor) {
-  const double present = preview.network.scenario().background.sample, share = present * factor;
+// With so many times its work: as a sample where one would do that, and else on other links.
+ScenarioBundle with_load(Preview& preview, const ScenarioBundle& bundle, double factor) {
+  const Background& background = preview.network.scenario().background;
+  if (background.sample == 1 && (factor >= 1 || background.has_lead()))
+    return resolve_bundle(bundle, {.scale = factor}).bundle;
+  const SampleWork& work = preview.sample_work();
+  const double share = work.at(background.sample) * factor;
   const bool is_sample = share < 1 && share_for_sample(preview.network, preview.demand) > 0.99 &&
-                         share >= least_sample(preview.network, preview.demand).rounded();
+                         work.sample_for(share) >= least_sample(preview.network, preview.demand).rounded();
   Overrides overrides{.scale = is_sample ? 1 : share};
-  if (is_sample || present < 1) overrides.background["sample"] = fmt::to_string(is_sample ? share : 1);
+  if (is_sample || background.sample < 1)
+    overrides.background["sample"] = fmt::to_string(is_sample ? work.sample_for(share) : 1);
   return resolve_bundle(bundle, overrides).bundle;
 }
 
@@ -134,7 +139,7 @@ void time_the_limit(Preview& preview, const ScenarioBundle& bundle, RunOptions o
     const std::optional<double> busy =
         dry_run(with_load(preview, bundle, factor), preview.needs.size(), options, 3s).busy;
     if (!busy) continue;
-    found = factor * most_busy(preview.needs.size()) / *busy;
+    found = factor * preview.needs.front().most_busy / *busy;
     if (std::abs(std::log(*found / factor)) < kNear) break;
   }
   if (!found) return;

@@ -28,6 +28,8 @@ Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run, bo
     return {.trouble = error.what(), .is_off = true};
   } catch (const Unanswered& error) {
     return {.trouble = error.what(), .is_stalled = true};
+  } catch (const Unfit& error) {
+    return {.trouble = error.what(), .is_unfit = true};
   } catch (const WireError& error) {
     return {.trouble = error.what()};
   }

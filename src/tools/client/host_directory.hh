@@ -19,11 +19,14 @@ struct Reply {
   bool refused = false;     // It is there, but has other credentials or another version.
   bool is_off = false;      // Its machine answers, and no host runs there.
   bool is_stalled = false;  // Its machine took the call.
+  bool is_unfit = false;    // It says that it is of no use for now.
   Deadline time = after(Nanos{0});
 
   // Whether it could be in a run, unseen.
   bool is_unseen() const { return !status && !is_off; }
+  bool has_spoken() const { return status || refused || is_unfit; }
   bool is_catching_up() const { return status && status->is_catching_up; }
+  bool wants_a_gap() const { return status && status->wants_a_gap; }
   // Whether it can be given a run, once it has ended any other.
   bool is_ready() const { return status && !status->is_catching_up; }
 };

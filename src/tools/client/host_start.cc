@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/remark.hh"
 #include "cluster/host/whereabouts.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
@@ -37,14 +38,20 @@ bool is_outdated(const Setup& theirs, const Cluster& cluster, const HostSpec& ho
          std::ranges::any_of(theirs.hosts, is_left);
 }
 
+class HostInUse : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // `make_ready` throws if the host could not be started again.
 void end_for_restart(const HostDirectory& directory, size_t position, const Setup& theirs,
                      const std::function<void()>& make_ready) {
-  const auto refuse = [&](const std::string& why) {
-    throw std::runtime_error(fmt::format("{} goes by another cluster file, with the hosts {}; {}",
-                                         directory.cluster().hosts[position].name,
-                                         fmt::join(host_names(theirs.hosts), ", "), why));
+  const auto because = [&](const std::string& why) {
+    return fmt::format("{} goes by another cluster file, with the hosts {}; {}",
+                       directory.cluster().hosts[position].name, fmt::join(host_names(theirs.hosts), ", "),
+                       why);
   };
+  const auto refuse = [&](const std::string& why) { throw std::runtime_error(because(why)); };
   if (!theirs.is_by_cluster_up) refuse("give it this one, and restart it");
   try {
     make_ready();
@@ -55,7 +62,7 @@ void end_for_restart(const HostDirectory& directory, size_t position, const Setu
   no_new_runs->ask<Done>(Hold{.bars_runs = true});
   const std::optional<Status> status = directory.ask(position).status;
   if (!status || !status->is_idle() || !status->awaited.empty())
-    refuse("repeat this command once its run has ended");
+    throw HostInUse(because("repeat this command once its run has ended"));
   if (const std::string trouble = end_host(directory, position); !trouble.empty())
     throw std::runtime_error(trouble);
 }
@@ -171,11 +178,27 @@ void start_host_if_off(const HostDirectory& directory, size_t position, const Ho
   });
 }
 
-void restart_host_if_outdated(const HostDirectory& directory, size_t position, const HostCensus& census,
-                              const RemoteShell& shell) {
-  if (!stop_if_outdated(directory, position, learn_setup(directory, position), census, shell)) return;
+std::unique_ptr<HostHold> restart_host_if_outdated(const HostDirectory& directory, size_t position,
+                                                   const HostCensus& census, const RemoteShell& shell) {
+  try {
+    if (!stop_if_outdated(directory, position, learn_setup(directory, position), census, shell))
+      return nullptr;
+  } catch (const HostInUse& refusal) {
+    const Cluster& cluster = directory.cluster();
+    const HostSpec& host = cluster.hosts[position];
+    auto hold =
+        std::make_unique<HostHold>(HostDirectory({cluster.file, cluster.credentials, {host}}), Hold{});
+    try {
+      directory.connect(position)->ask<Done>(AskRestart{cluster.hosts});
+    } catch (const std::runtime_error&) {
+      throw std::runtime_error(refusal.what());
+    }
+    remark("skein: {} restarts with this cluster file once its run has ended\n", host.name);
+    return hold;
+  }
   if (!directory.ask(position).status)
     start_and_wait(directory, position, census, shell, [] { return false; });
+  return nullptr;
 }
 
 }  // namespace skein

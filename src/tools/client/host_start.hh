@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/client/census.hh"
+#include "tools/client/host_hold.hh"
 #include "tools/client/remote_shell.hh"
 
 // Brings one host into line with the cluster file, which a host reads only as it starts. Each call throws why
@@ -21,8 +22,9 @@ void stop_host_if_joining(const HostDirectory& directory, size_t position, const
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell);
 
-// `census` is from before any former host was stopped.
-void restart_host_if_outdated(const HostDirectory& directory, size_t position, const HostCensus& census,
-                              const RemoteShell& shell);
+// `census` is from before any former host was stopped. A host that is in use restarts later, and not while
+// the answer is kept.
+std::unique_ptr<HostHold> restart_host_if_outdated(const HostDirectory& directory, size_t position,
+                                                   const HostCensus& census, const RemoteShell& shell);
 
 }  // namespace skein

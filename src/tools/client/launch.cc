@@ -39,7 +39,8 @@ bool is_named(const HostSpec& host, const Scenario& scenario) {
 }
 
 // A host that is catching up gets the time that it takes with little to repair. After that it is waited for
-// only if the run cannot do without it. No host is reserved meanwhile.
+// only if the run cannot do without it. One that wants a gap gets only that time. No host is reserved
+// meanwhile.
 std::vector<Reply> call_roll_for_run(const HostDirectory& directory, const ScenarioBundle& bundle,
                                      const RunOptions& options) {
   const Deadline usual = after(2 * HostDirectory::kAnswerWithin);
@@ -54,6 +55,7 @@ std::vector<Reply> call_roll_for_run(const HostDirectory& directory, const Scena
         options.on_stall == OnStall::kWait && (!is_overdue || !are_enough || options.keeps_hosts);
     std::vector<size_t> awaited;
     for (size_t host = 0; host < replies.size(); ++host) {
+      if (replies[host].is_ready() && replies[host].wants_a_gap() && !is_overdue) awaited.push_back(host);
       if (!replies[host].is_catching_up()) continue;
       if (waits_for_any || is_named(directory.cluster().hosts[host],
                                     scenario ? *scenario : scenario.emplace(load_bundle(bundle))))
@@ -287,6 +289,8 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
   if (failures.front()->is_certain) remove_refused(directory, reserved.hosts.front(), run);
   const auto most_telling =
       std::ranges::min_element(failures, {}, [](const auto& each) { return each->failure.kind; });
+  if (std::ranges::none_of(failures, [](const auto& each) { return each->is_certain; }))
+    throw StartUnknown((*most_telling)->failure.message);
   if (!(*most_telling)->is_certain) throw WireError((*most_telling)->failure.message);
   if ((*most_telling)->failure.kind == Failure::Kind::kInput)
     require_named_hosts(directory.cluster(), reserved.hosts, bundle);

@@ -32,6 +32,12 @@ struct RunOptions {
   std::function<void(const ChosenHosts&)> on_chosen;  // It may not wait.
 };
 
+// Every host fell silent after it had been told to start.
+class StartUnknown : public WireError {
+ public:
+  using WireError::WireError;
+};
+
 // Such as 20260314-091526-5f2c: the time in UTC, so that ids sort by age.
 std::string new_run_id();
 

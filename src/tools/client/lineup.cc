@@ -55,7 +55,6 @@ double noise_of(const Showing& showing, size_t host) {
 }  // namespace
 
 Lineup choose_lineup_for_lead(Showing showing, const Scenario& scenario) {
-  constexpr size_t kHostsToSpareOne = 4;
   Lineup lineup{.hosts = showing.hosts};
   std::vector<std::string> names;
   size_t quietest = 0;
@@ -68,8 +67,7 @@ Lineup choose_lineup_for_lead(Showing showing, const Scenario& scenario) {
   HostForm& front =
       lineup.forms[index_of(host_asked_for_front(scenario, names).value_or(static_cast<HostId>(quietest)))];
   front.has_front = true;
-  front.rests = !scenario.endpoints.empty() &&
-                names.size() >= (showing.reports.front().is_light ? 2 : kHostsToSpareOne);
+  front.rests = front_rests(scenario, names.size(), showing.reports.front().is_light);
   lineup.showings.push_back(std::move(showing));
   return lineup;
 }

@@ -64,6 +64,9 @@ std::string describe_fates(const char* label, const Json& fates) {
   if (fates.contains("mixed"))
     return fmt::format("  {:<10} {} packets, of which some were sampled\n", label,
                        roughly(fates.at("offered")));
+  if (fates.contains("unsure"))
+    return fmt::format("  {:<10} {} packets, whose loss may not be the exact model's\n", label,
+                       roughly(fates.at("offered")));
   const uint64_t expired = fates.value("expired", uint64_t{0});
   std::string text = fmt::format("  {:<10} {} packets, {} delivered", label, roughly(fates.at("offered")),
                                  percent(fates.at("delivered"), fates.at("offered")));

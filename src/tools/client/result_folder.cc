@@ -45,6 +45,7 @@ const std::vector<std::string>& result_entries() {
                                                 "mirrored.csv",
                                                 "users.csv",
                                                 "loads.csv",
+                                                "demands.csv",
                                                 "answers.bin",
                                                 "stalls.csv",
                                                 "handovers_after_end.csv",

@@ -67,7 +67,8 @@ std::vector<HostRoom> rooms_of_chosen(const ChosenHosts& chosen, const RunOption
                      .network_bytes_per_s = hardware.network_bytes_per_s / neighbours,
                      .network_cores = form.network_cores,
                      .is_slow = form.is_slow,
-                     .rests = form.rests});
+                     .rests = form.rests,
+                     .has_front = form.has_front});
   }
   return rooms;
 }

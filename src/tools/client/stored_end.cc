@@ -5,7 +5,6 @@
 #include "cluster/archive/part_facts.hh"
 #include "cluster/archive/revisions.hh"
 #include "cluster/archive/saved_revision.hh"
-#include "tools/client/cluster_results.hh"
 #include "tools/client/in_parallel.hh"
 
 namespace skein {
@@ -46,9 +45,14 @@ StoredEnd stored_end_of(const HostDirectory& cluster, const std::string& run) {
     }
   };
   return end_among(in_parallel(cluster.size(), list), [&](size_t host, const ObjectKey& key) {
-    std::string text;
-    ClusterResults(cluster, std::vector{host}).read(key, [&](std::string_view piece) { text += piece; });
-    return text;
+    // Not through ClusterResults, which would wait for a host that is repairing its store.
+    const std::unique_ptr<ControlChannel> channel = cluster.connect(host);
+    channel->send(AskObject{key});
+    for (std::string text;;) {
+      ControlMessage message = cluster.receive_while_alive(*channel);
+      if (std::holds_alternative<Done>(message)) return text;
+      text += ControlChannel::expect<Piece>(std::move(message)).bytes;
+    }
   });
 }
 

@@ -15,6 +15,7 @@
 #include "tools/client/follow.hh"
 #include "tools/client/in_parallel.hh"
 #include "tools/sweep/host_pool.hh"
+#include "tools/sweep/roster.hh"
 
 namespace skein {
 namespace {
@@ -141,22 +142,24 @@ Cluster part_of(const Cluster& cluster, const HostPool::Hosts& hosts) {
   return part;
 }
 
+bool takes_a_run(const Reply& reply) { return reply.is_ready() && !reply.wants_a_gap(); }
+
 // Throws if too few are up.
-HostPool::Hosts muster(HostPool& pool, size_t job, const Cluster& cluster, size_t least) {
+HostPool::Hosts muster(HostPool& pool, size_t job, const Roster& roster, size_t least) {
   std::optional<HostDirectory> called;
   std::vector<Reply> replies;
   HostPool::Hosts group = pool.muster(job, [&](const HostPool::Hosts& hosts) {
-    replies = called.emplace(part_of(cluster, hosts)).call_roll();
+    replies = called.emplace(part_of(roster.cluster(), hosts)).call_roll();
     HostPool::Hosts ready;
     for (size_t at = 0; at < hosts.size(); ++at) {
-      if (replies[at].is_ready()) ready.push_back(hosts[at]);
+      if (takes_a_run(replies[at])) ready.push_back(hosts[at]);
     }
     return ready;
   });
   if (!group.empty()) return group;
   std::vector<size_t> repairing, down;
   for (size_t at = 0; at < replies.size(); ++at) {
-    if (!replies[at].is_ready()) (replies[at].status ? repairing : down).push_back(at);
+    if (!takes_a_run(replies[at])) (replies[at].status ? repairing : down).push_back(at);
   }
   if (replies.size() - down.size() >= least)
     throw HostsAreComing(
@@ -166,12 +169,12 @@ HostPool::Hosts muster(HostPool& pool, size_t job, const Cluster& cluster, size_
     throw Refused(refusal->trouble);
   throw TooFewHosts(fmt::format(
       "too few hosts are up for a group of {} without {} ({}); start them with `skein cluster up {}`", least,
-      called.value().names_of(down), replies[down.front()].trouble, cluster.file.string()));
+      called.value().names_of(down), replies[down.front()].trouble, roster.cluster().file.string()));
 }
 
-// `allocation` comes with the whole cluster in the file's order, and with the cores of all its hosts.
-Allocation on_hosts(Allocation allocation, const HostPool::Hosts& hosts) {
-  Cluster& whole = allocation.whole.value();
+// `allocation` comes with the cores of all the cluster's hosts.
+Allocation on_hosts(Allocation allocation, const Roster& roster, const HostPool::Hosts& hosts) {
+  Cluster& whole = allocation.whole.emplace(roster.cluster());
   const std::vector<RunPlan> shares = split_cores(whole.hosts, std::exchange(allocation.options.cores, {}));
   for (const size_t host : hosts)
     allocation.options.cores = joined(allocation.options.cores, shares[host].cores);
@@ -184,7 +187,7 @@ Allocation on_hosts(Allocation allocation, const HostPool::Hosts& hosts) {
   return allocation;
 }
 
-std::vector<Job> jobs_on(const Cluster& cluster, const SweepPlan& plan, const AllocationRequest& request) {
+Jobs jobs_on(const Cluster& cluster, const SweepPlan& plan, const AllocationRequest& request) {
   const GroupSize size = group_size(plan, request);
   const size_t fit = cluster.hosts.size() / size.wanted;
   if (fit < std::max(request.jobs, 1U)) {
@@ -193,18 +196,22 @@ std::vector<Job> jobs_on(const Cluster& cluster, const SweepPlan& plan, const Al
                     cluster.file.string(), cluster.hosts.size(), std::max(request.jobs, 1U), size.wanted));
   }
 
-  const size_t count = std::min(request.jobs > 0 ? request.jobs : fit, plan.runs().size());
-  const auto pool = std::make_shared<HostPool>(cluster.hosts.size(), count, size);
+  const size_t most_jobs = std::min<size_t>(request.jobs > 0 ? request.jobs : kMaxHosts, plan.runs().size());
+  const auto pool = std::make_shared<HostPool>(cluster.hosts.size(), most_jobs, size);
+  const auto roster = std::make_shared<Roster>(cluster);
   // This machine may be one of the cluster's.
-  Allocation common{
-      .whole = cluster, .cores = without(allowed_cores(), request.options.cores), .options = request.options};
+  Allocation common{.cores = without(allowed_cores(), request.options.cores), .options = request.options};
   common.options.least_hosts = size.least;
-  std::vector<Job> jobs;
-  jobs.reserve(count);
-  for (size_t job = 0; job < count; ++job)
-    jobs.push_back({common.cores, size.wanted,
-                    [=] { return on_hosts(common, muster(*pool, job, cluster, size.least)); }});
-  return jobs;
+  const auto further = [=, made = std::make_shared<size_t>(0)] {
+    std::vector<Job> jobs;
+    for (const size_t count = pool->grow_to(roster->follow_file()); *made < count; ++*made) {
+      jobs.push_back({common.cores, size.wanted, [=, job = *made] {
+                        return on_hosts(common, *roster, muster(*pool, job, *roster, size.least));
+                      }});
+    }
+    return jobs;
+  };
+  return {further(), further};
 }
 
 }  // namespace
@@ -241,8 +248,8 @@ GroupState Allocation::state() const {
   return state;
 }
 
-std::vector<Job> make_jobs(const SweepPlan& plan, const AllocationRequest& request) {
-  return request.cluster.empty() ? jobs_here(plan, request)
+Jobs make_jobs(const SweepPlan& plan, const AllocationRequest& request) {
+  return request.cluster.empty() ? Jobs{jobs_here(plan, request)}
                                  : jobs_on(load_cluster(request.cluster), plan, request);
 }
 

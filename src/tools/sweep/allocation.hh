@@ -53,8 +53,14 @@ struct Job {
   std::function<Allocation()> allocate;
 };
 
+struct Jobs {
+  std::vector<Job> first;
+  // Those that hosts which have joined the cluster since the last call make room for. It may wait for hosts.
+  std::function<std::vector<Job>()> further = [] { return std::vector<Job>{}; };
+};
+
 // Jobs share no core or host, unless more are asked for than there are cores. Throws InputError, also for a
 // scenario that no host would accept.
-std::vector<Job> make_jobs(const SweepPlan& plan, const AllocationRequest& request);
+Jobs make_jobs(const SweepPlan& plan, const AllocationRequest& request);
 
 }  // namespace skein

@@ -13,7 +13,8 @@ std::vector<Arm> arms_of(const SweepPlan& plan, std::span<const RunFigures> figu
     if (is_new)
       arms.push_back({.name = run.values.empty() ? "all runs" : fmt::to_string(fmt::join(run.values, ", ")),
                       .values = run.values,
-                      .checks = run.study->checks});
+                      .checks = run.study->checks,
+                      .absent_endpoints = *run.absent_endpoints});
     Arm& arm = arms[place->second];
     arm.all_runs[run.seed] = &figures[at];
     ++arm.outcomes[figures[at].outcome()];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ struct Arm {
   std::map<std::string, size_t> outcomes;  // Of all its runs.
   std::vector<std::string> left_out;       // Such as "seed 3 (late)".
   std::span<const MeasureCheck> checks;
+  std::set<std::string> absent_endpoints;  // Those that only other arms have.
 };
 
 // `figures` has one for each of the plan's runs.

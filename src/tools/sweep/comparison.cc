@@ -4,6 +4,8 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "tools/sweep/pair_measures.hh"
+
 namespace skein {
 namespace {
 
@@ -13,10 +15,11 @@ std::optional<double> value_with_seed(const ArmSample& sample, uint64_t seed) {
   return sample.values[static_cast<size_t>(found - sample.seeds.begin())];
 }
 
-// To leave out a run that carried nothing would flatter its arm.
+// To leave out a run that carried nothing would flatter its arm. But a pair that an arm lacks has no number
+// there.
 void add_zeros(ComparedMeasure& compared, std::span<const Arm> arms) {
   for (size_t arm = 0; arm < arms.size(); ++arm) {
-    if (arms[arm].runs.empty()) continue;
+    if (arms[arm].runs.empty() || has_end_among(*compared.measure, arms[arm].absent_endpoints)) continue;
     ArmSample whole;
     for (const auto& [seed, run] : arms[arm].runs) {
       whole.seeds.push_back(seed);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -21,16 +22,22 @@ class HostPool {
   // Gives those of the hosts that are up.
   using RollCall = std::function<Hosts(const Hosts&)>;
 
-  // There must be hosts enough for every job.
-  HostPool(size_t hosts, size_t jobs, GroupSize size);
+  // It has as many jobs as the hosts are enough for, up to `most_jobs`.
+  HostPool(size_t hosts, size_t most_jobs, GroupSize size);
+
+  // The cluster now has so many hosts, which are no fewer. Returns how many jobs there then are.
+  size_t grow_to(size_t hosts);
 
   // The hosts for the job's next run, or none. Then the last roll call was that of every spare.
   Hosts muster(size_t job, const RollCall& call_roll);
 
  private:
   const GroupSize size_;
-  std::vector<Hosts> groups_;  // Each is touched only by its job.
-  std::mutex mutex_;           // Held while spares are called, so that two broken groups make a whole one.
+  const size_t most_jobs_;
+  std::mutex mutex_;  // Held while spares are called, so that two broken groups make a whole one.
+  size_t hosts_ = 0;
+  std::mutex groups_mutex_;  // Guards only the list. Each group is touched only by its job.
+  std::deque<Hosts> groups_;
   Hosts spares_;
 };
 

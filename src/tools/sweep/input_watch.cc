@@ -80,10 +80,12 @@ InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
       scenario_(plan.file()),
       request_{.folder = plan.working_folder(), .out = folder.path()} {
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
-  for (const PlannedRun& run : plan.runs()) {
-    if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
-  }
   request_.ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()};
+  for (const PlannedRun& run : plan.runs()) {
+    if (run.apps == nullptr) continue;
+    request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
+    for (const std::string& image : run.apps->images) request_.ignored.insert("./" + image);
+  }
   for (const std::string& pattern : ignored) {
     const bool is_path = pattern.find('/') < pattern.size() - 1;
     request_.ignored.insert((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));

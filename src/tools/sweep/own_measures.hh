@@ -25,10 +25,17 @@ inline constexpr Named kThroughput{Measure::Kind::kThroughput, kThroughputName, 
     kSyntheticLost{Measure::Kind::kWholeRun, "synthetic packets lost", "%"},
     kSyntheticDelay{Measure::Kind::kWholeRun, "synthetic packets' mean delay", "ms"},
     kHandovers{Measure::Kind::kWholeRun, "terminals' handovers", ""};
+inline constexpr Named kDemandThroughput{Measure::Kind::kWholeRun, kThroughput.name, kThroughput.unit},
+    kDemandLost{Measure::Kind::kWholeRun, kLost.name, kLost.unit},
+    kDemandDelay{Measure::Kind::kWholeRun, kMeanDelay.name, kMeanDelay.unit},
+    kDemandP99{Measure::Kind::kWholeRun, kDelayP99.name, kDelayP99.unit},
+    kDemandStretch{Measure::Kind::kWholeRun, "stretch", ""};
 
 inline constexpr const char* kWholeRun = "whole run";
 inline constexpr std::array kOfPair{kThroughput, kVolume, kLost, kDelayP50, kDelayP95, kDelayP99};
 inline constexpr std::array kOfAllPairs{kThroughput, kLost, kMeanDelay};
+inline constexpr std::array kOfDemand{kDemandThroughput, kDemandLost, kDemandDelay, kDemandP99,
+                                      kDemandStretch};
 inline constexpr std::array kOfWholeRun{kExpired, kSyntheticLost, kSyntheticDelay, kHandovers};
 
 // A key of the summary's `users`, times a factor.

@@ -130,4 +130,11 @@ Measurements measure_pairs(const std::filesystem::path& result, bool lacks_expir
   return measurements;
 }
 
+bool has_end_among(const Measure& measure, const std::set<std::string>& endpoints) {
+  const std::string& subject = measure.subject;
+  const size_t arrow = subject.find(kPairArrow);
+  return arrow != std::string::npos && (endpoints.contains(subject.substr(0, arrow)) ||
+                                        endpoints.contains(subject.substr(arrow + kPairArrow.size())));
+}
+
 }  // namespace skein

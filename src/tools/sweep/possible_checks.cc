@@ -6,6 +6,7 @@
 #include "base/text.hh"
 #include "model/scenario/suggest.hh"
 #include "tools/sweep/checks.hh"
+#include "tools/sweep/demand_measures.hh"
 #include "tools/sweep/own_measures.hh"
 
 namespace skein {
@@ -42,6 +43,16 @@ OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scena
   const std::string_view subject = check.subject;
   if (subject == kAllPairs) return {own::kOfAllPairs.begin(), own::kOfAllPairs.end()};
   if (subject == own::kWholeRun) return {own::kOfWholeRun.begin(), own::kOfWholeRun.end()};
+  const std::set<std::string> demands = subjects_of_demands(scenario);
+  if (demands.contains(check.subject)) return {own::kOfDemand.begin(), own::kOfDemand.end()};
+  if (subject.starts_with("traffic.") && subject.find(": ") != subject.npos && !demands.empty()) {
+    refuse_check(
+        check,
+        fmt::format(
+            "{} is not among the {} largest demands of a matrix, which are those that a sweep measures; {}",
+            excerpt(subject), kMeasuredDemands,
+            suggest(subject, std::vector<std::string_view>{demands.begin(), demands.end()})));
+  }
   if (const size_t arrow = subject.find(kPairArrow); arrow != subject.npos) {
     for (const std::string_view end : {subject.substr(0, arrow), subject.substr(arrow + kPairArrow.size())})
       require_named(check, scenario.endpoints, "endpoint", end);
@@ -56,10 +67,11 @@ OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scena
     for (const own::OfUsers& each : own::kOfUsers)
       measures.push_back({Measure::Kind::kWholeRun, each.name, each.unit});
   } else {
-    refuse_check(check,
-                 fmt::format(R"({} is no subject; write "FROM -> TO", "APPLICATION/FILE", "all pairs", )"
-                             R"("whole run", or "traffic.N" for an entry that has a model)",
-                             excerpt(subject)));
+    refuse_check(
+        check,
+        fmt::format(R"({} is no subject; write "FROM -> TO", "APPLICATION/FILE", "all pairs", )"
+                    R"("whole run", or "traffic.N" for an entry that has a model or rows in demands.csv)",
+                    excerpt(subject)));
   }
   return measures;
 }

@@ -14,6 +14,7 @@
 #include "results/report/report_data.hh"
 #include "results/verdict/summary.hh"
 #include "tools/sweep/app_measures.hh"
+#include "tools/sweep/demand_measures.hh"
 #include "tools/sweep/own_measures.hh"
 #include "tools/sweep/pair_measures.hh"
 #include "tools/sweep/user_measures.hh"
@@ -166,8 +167,8 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
       figures.cells[column] =
           cell_of(summary.at(column.substr(0, dot)).value(column.substr(dot + 1), Json{}));
   }
-  // A sampled packet stands for many, and a whole one for itself, so their counts give no shares.
-  if (summary.at("synthetic").contains("mixed")) {
+  // Such counts give no shares of the whole load.
+  if (summary.at("synthetic").contains("mixed") || summary.at("synthetic").contains("unsure")) {
     for (auto& [column, cell] : figures.cells) {
       if (column.starts_with("synthetic.") && column != "synthetic.offered" && column != "synthetic.digest")
         cell.clear();
@@ -201,6 +202,7 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   }
 
   measurements.merge(measure_users(summary));
+  measurements.merge(measure_demands(result));
   measurements.merge(measure_pairs(result, expired_left_out(summary) > 0));
   measurements.merge(measure_totals(figures));
   figures.values = pool.share(measurements);

@@ -27,6 +27,9 @@ std::optional<size_t> RunQueue::take(size_t allocation, Moment now) {
 
 void RunQueue::count_hosts(size_t allocation, size_t answering) {
   rolls_[allocation] = {answering, std::max(answering, rolls_[allocation].most)};
+  if (answering == 0) return;
+  allocations_[allocation].has_answered = true;
+  allocations_[allocation].absent_since.reset();
 }
 
 void RunQueue::finish(size_t allocation) {
@@ -48,22 +51,25 @@ bool RunQueue::find_absent(size_t allocation, size_t run, Moment now, bool are_c
 
 bool RunQueue::fail(size_t allocation, size_t run, Failure failure, Moment now) {
   --under_way_;
-  has_started_any_ |= failure == Failure::kInRun;
+  const bool had_started = failure == Failure::kInRun || failure == Failure::kHostLost;
+  has_started_any_ |= had_started;
   Health& health = allocations_[allocation];
   const int earlier = health.failures;
-  const Moment since = failure == Failure::kInRun ? now : health.failing_since.value_or(now);
+  const Moment since = had_started ? now : health.failing_since.value_or(now);
   health = {.has_answered = true, .failures = earlier + 1, .failing_since = since};
   // A host may be away, or cut off from the rest, in or beyond this allocation.
   const bool is_outage = rolls_[allocation].latest < rolls_[allocation].most ||
                          (failure == Failure::kAtStart && has_started_any_);
-  const bool may_mend = is_outage && failure != Failure::kInRun && now - since < kLongestAbsence;
+  const bool may_mend = is_outage && !had_started && now - since < kLongestAbsence;
   const bool others_may_do_better = std::ranges::any_of(
       allocations_, [&](const Health& each) { return each.is_well() || each.may_return(now); });
   if (others_may_do_better || may_mend)
     health.rests_until = now + kShortestRest * (1 << std::min(earlier, kMostDoublings));
   // Hosts that fail at everything say nothing about this run.
-  if (!may_mend && (earlier == 0 || !others_may_do_better)) failed_.push_back(run);
-  if (std::ranges::count(failed_, run) >= kTries) return false;
+  if (!may_mend && (earlier == 0 || !others_may_do_better))
+    (failure == Failure::kHostLost ? spoiled_ : failed_).push_back(run);
+  if (std::ranges::count(failed_, run) >= kTries || std::ranges::count(spoiled_, run) >= kLosses)
+    return false;
   waiting_.push_back(run);
   return true;
 }

@@ -17,17 +17,25 @@ class RunQueue {
   using Moment = std::chrono::steady_clock::time_point;
 
   static constexpr int kTries = 3;
+  // The loss of a host is seldom the run's fault. But one that kills its hosts must not go on for ever.
+  static constexpr int kLosses = 20;
   // How long a sweep waits for hosts that have answered before, or have worked. It allows for a reboot.
   static constexpr Nanos kLongestAbsence = std::chrono::minutes{3};
 
   enum class Failure : uint8_t {
-    kInRun,    // The run had started.
-    kAtStart,  // A cluster's hosts could not start it.
-    kRefused,  // Its settings are at fault, or this machine is.
+    kHostLost,  // The run had started, and a cluster's host died in it or went out of reach.
+    kInRun,     // It had started, and failed in another way.
+    kAtStart,   // A cluster's hosts could not start it.
+    kRefused,   // Its settings are at fault, or this machine is.
   };
 
   RunQueue(std::deque<size_t> runs, size_t allocations)
       : waiting_(std::move(runs)), allocations_(allocations), rolls_(allocations) {}
+
+  void add_allocation() {
+    allocations_.emplace_back();
+    rolls_.emplace_back();
+  }
 
   // Nothing is left to do, or no host to do it.
   bool is_over(Moment now) const;
@@ -67,7 +75,7 @@ class RunQueue {
   bool has_hosts(Moment now) const;
 
   std::deque<size_t> waiting_;
-  std::vector<size_t> failed_;  // A run is here once for each try that counted.
+  std::vector<size_t> failed_, spoiled_;  // A run is in one of them once for each try that counted.
   std::vector<Health> allocations_;
   std::vector<Roll> rolls_;
   bool has_started_any_ = false;

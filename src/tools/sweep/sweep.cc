@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "base/remark.hh"
@@ -12,7 +13,6 @@
 #include "results/report/report_data.hh"
 #include "tools/client/client.hh"
 #include "tools/client/host_hold.hh"
-#include "tools/client/in_parallel.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/progress.hh"
 #include "tools/client/working_folder.hh"
@@ -47,7 +47,7 @@ bool is_run_of(Client& client, const StoredRun& stored, const PlannedRun& planne
   const nlohmann::json summary = nlohmann::json::parse(stored.usual().summary);
   ScenarioBundle bundle = read_bundle(client.results(), stored.run);
   bundle.erase(kWorkingFolderFile);
-  return summary.at("version") == SKEIN_VERSION &&
+  return release_of(summary) == SKEIN_VERSION &&
          run_name(resolve_bundle(bundle), summary.at("offline")) == planned.name;
 }
 
@@ -95,7 +95,7 @@ RunFigures failure(const std::exception& error, int exit_status) {
 void set_aside_other_releases(const SweepFolder& folder) {
   size_t count = 0;
   for (const std::string& name : folder.finished()) {
-    if (read_summary(folder.result(name)).at("version") == SKEIN_VERSION) continue;
+    if (release_of(read_summary(folder.result(name))) == SKEIN_VERSION) continue;
     folder.note_attempts(name, "");
     folder.set_aside(name, false);
     ++count;
@@ -181,16 +181,12 @@ bool Sweep::wants_another_attempt(size_t run, const RunFigures& latest) const {
   return latest.cells.contains("folder") && !latest.counts() && attempts_[run].results() < most_results_[run];
 }
 
-void Sweep::run(const std::vector<Job>& jobs) {
-  const size_t hosts = jobs.front().hosts;
-  remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), jobs.size(),
+void Sweep::run(const Jobs& jobs) {
+  const size_t hosts = jobs.first.front().hosts;
+  remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), jobs.first.size(),
          hosts > 0 ? fmt::format(", on {} each", counted(hosts, "host")) : "");
   write_tables();
-  queue_.emplace(to_do_, jobs.size());
-  in_parallel(jobs.size(), [&](size_t job) {
-    work_at(job, jobs[job]);
-    return true;
-  });
+  work_at_all(jobs);
   write_tables();
   print_first_notes(notes_on_runs(figures_, plan_.warnings()));
   print_first_notes(notes_on_measures(in_common_units(figures_, measures_)));
@@ -202,6 +198,28 @@ int Sweep::exit_status() const {
       kStatusesWorstFirst.begin(), kStatusesWorstFirst.end(), figures_.begin(), figures_.end(),
       [](int status, const RunFigures& run) { return run.exit_status == status; });
   return worst == 0 && !std::ranges::all_of(checks_, &CheckOutcome::passed) ? kCheckFailedStatus : worst;
+}
+
+void Sweep::work_at_all(const Jobs& jobs) {
+  constexpr Nanos kLookForHosts = 500ms;
+  std::vector<std::future<void>> lines;
+  const auto begin = [&](const Job& means) {
+    lines.push_back(
+        std::async(std::launch::async, [this, job = lines.size(), means] { work_at(job, means); }));
+  };
+  queue_.emplace(to_do_, jobs.first.size());
+  for (const Job& means : jobs.first) begin(means);
+  for (size_t ended = 0; ended < lines.size();) {
+    if (lines[ended].wait_for(kLookForHosts) == std::future_status::ready) {
+      lines[ended++].get();
+      continue;
+    }
+    for (const Job& means : jobs.further()) {
+      const std::lock_guard lock(mutex_);
+      queue_->add_allocation();
+      begin(means);
+    }
+  }
 }
 
 // A cluster's hosts start their next run while this machine writes the last one's files. Hosts on this
@@ -236,7 +254,7 @@ std::optional<size_t> Sweep::take(size_t job) {
 }
 
 void Sweep::see_through(size_t job, size_t run, const Job& means, const Release& release) {
-  bool has_answered = false;
+  bool has_answered = false, lacked_hosts = false;
   std::string started_as;
   RunFigures figures;
   try {
@@ -253,6 +271,10 @@ void Sweep::see_through(size_t job, size_t run, const Job& means, const Release&
   } catch (const Unreachable& error) {
     if (!has_answered) return give_back(job, run, error);
     figures = failure(error, 5);
+    lacked_hosts = true;
+  } catch (const NotSaved& error) {
+    figures = failure(error, 5);
+    lacked_hosts = true;
   } catch (const InputError& error) {
     figures = failure(error, 2);
   } catch (const HostDeclined& error) {
@@ -265,7 +287,9 @@ void Sweep::see_through(size_t job, size_t run, const Job& means, const Release&
   using enum RunQueue::Failure;
   const RunQueue::Failure before_start = means.hosts > 0 && figures.exit_status != 2 ? kAtStart : kRefused;
   if (!started_as.empty()) figures.cells["run"] = started_as;
-  record(job, run, std::move(figures), started_as.empty() ? before_start : kInRun);
+  lacked_hosts |= figures.has_lost_host || figures.verdict == "incomplete";
+  const RunQueue::Failure after_start = means.hosts > 0 && lacked_hosts ? kHostLost : kInRun;
+  record(job, run, std::move(figures), started_as.empty() ? before_start : after_start);
 }
 
 RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
@@ -286,8 +310,8 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   StoredRun stored;
   try {
     stored = client.conclude(id);
-  } catch (const InputError& error) {  // The id is not the user's input.
-    return failure(error, 5);
+  } catch (const InputError& error) {  // The id is not the user's input. The run has gone with a disk.
+    throw NotSaved(error.what());
   }
   return collect(run, client, stored, release);
 }

@@ -28,7 +28,7 @@ class Sweep {
   Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOptions& options);
 
   // Returns once each run has been tried, or after an interrupt. The folder then has the table.
-  void run(const std::vector<Job>& jobs);
+  void run(const Jobs& jobs);
 
   // One for each of the plan's runs.
   const std::vector<RunFigures>& figures() const { return figures_; }
@@ -45,6 +45,7 @@ class Sweep {
   void place_attempts(size_t run);
   void note_attempt(size_t run, const RunFigures& figures);
   bool wants_another_attempt(size_t run, const RunFigures& latest) const;
+  void work_at_all(const Jobs& jobs);
   void work_at(size_t job, const Job& means);
   std::optional<size_t> take(size_t job);
   void see_through(size_t job, size_t run, const Job& means, const Release& release);

@@ -5,10 +5,13 @@
 #include <toml++/toml.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <iterator>
 #include <sstream>
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/app_image.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
@@ -43,7 +46,10 @@ PlannedApps planned_apps(const Scenario& scenario, const std::filesystem::path& 
                       program, without_controls((folder / input).string())));
     }
   };
-  for (const App& app : scenario.apps) add_inputs(app.name, app.inputs);
+  for (const App& app : scenario.apps) {
+    add_inputs(app.name, app.inputs);
+    if (app.image) planned.images.insert(listed_path(folder, app.image->path));
+  }
   add_inputs("routing", scenario.control.inputs);
   return planned;
 }
@@ -124,6 +130,7 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
       epochs.insert(loaded.scenario.time.epoch);
     }
   }
+  find_absent_endpoints();
   std::vector<const Study*> later_arms;
   for (size_t at = 1; at < choices.size(); ++at) later_arms.push_back(runs_[at].study.get());
   for (std::string& warning : warn_of_differences(*runs_.front().study, later_arms))
@@ -152,12 +159,22 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
     study = std::make_shared<Study>(loaded.scenario.study);
   }
   run.study = study;
+  std::set<std::string> endpoints;
+  for (const Endpoint& endpoint : loaded.scenario.endpoints) endpoints.insert(endpoint.name);
+  run.absent_endpoints = &absent_beside_[std::move(endpoints)];
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
   if ((!offline && !loaded.scenario.apps.empty()) || !loaded.scenario.control.command.empty())
     run.apps = std::make_shared<PlannedApps>(planned_apps(loaded.scenario, working_folder_));
   warnings_.insert(loaded.scenario.warnings.begin(), loaded.scenario.warnings.end());
   if (runs_.empty()) name_ = loaded.scenario.name;
   runs_.push_back(std::move(run));
+}
+
+void SweepPlan::find_absent_endpoints() {
+  std::set<std::string> all;
+  for (const auto& [own, absent] : absent_beside_) all.insert(own.begin(), own.end());
+  for (auto& [own, absent] : absent_beside_)
+    std::ranges::set_difference(all, own, std::inserter(absent, absent.end()));
 }
 
 std::string SweepPlan::describe(const PlannedRun& run) const {

@@ -20,6 +20,8 @@ bool is_planned_name(const std::string& name);
 // What a run's applications tell the sweep.
 struct PlannedApps {
   std::set<std::string> inputs;  // As ListedFile has paths.
+  std::set<std::string>
+      images;  // Likewise. A run is held to their digests, so they need no watch and no copy.
   NamedMeasures measures;
 };
 
@@ -30,6 +32,8 @@ struct PlannedRun {
   std::map<std::string, const std::string*> files;  // Held by the plan.
   std::shared_ptr<const PlannedApps> apps;          // Null if none will run.
   std::shared_ptr<const Study> study;               // One for all runs of an arm.
+  // Those that other runs have and this one does not. Held by the plan.
+  const std::set<std::string>* absent_endpoints = nullptr;
 
   ScenarioBundle bundle() const;
 };
@@ -64,6 +68,7 @@ class SweepPlan {
 
  private:
   void add(const LoadedScenario& loaded, const std::vector<std::string>& values, bool offline);
+  void find_absent_endpoints();
 
   std::string name_, origin_;
   std::filesystem::path file_, working_folder_;
@@ -72,6 +77,7 @@ class SweepPlan {
   std::set<std::string> warnings_;
   std::map<std::string, size_t> run_named_;
   std::map<std::vector<std::string>, std::shared_ptr<const Study>> study_of_arm_;
+  std::map<std::set<std::string>, std::set<std::string>> absent_beside_;  // By a run's own endpoints.
   std::set<std::string> texts_;  // Runs share their large input files.
 };
 

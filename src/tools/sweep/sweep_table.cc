@@ -8,6 +8,7 @@
 #include "base/csv_writer.hh"
 #include "base/text.hh"
 #include "tools/client/progress.hh"
+#include "tools/sweep/pair_measures.hh"
 
 namespace skein {
 namespace {
@@ -97,11 +98,13 @@ Throughputs throughputs_of(std::span<const RunFigures> figures) {
 }
 
 // A finished run that lacks a throughput sent nothing there, as the means count it.
-std::vector<MeasuredValue> with_zeros(const RunFigures& run, Throughputs lacking) {
+std::vector<MeasuredValue> with_zeros(const RunFigures& run, const PlannedRun& planned, Throughputs lacking) {
   std::vector<MeasuredValue> values = run.values;
   if (!run.cells.contains("folder")) return values;
   for (const MeasuredValue& each : values) lacking.erase(each.measure);
-  for (const Measure* measure : lacking) values.push_back({measure, 0});
+  for (const Measure* measure : lacking) {
+    if (!has_end_among(*measure, *planned.absent_endpoints)) values.push_back({measure, 0});
+  }
   return values;
 }
 
@@ -153,7 +156,7 @@ std::string values_as_csv(const SweepPlan& plan, std::span<const RunFigures> fig
   const Throughputs throughputs = throughputs_of(figures);
   for (size_t at = 0; at < figures.size(); ++at) {
     const std::string run = leading_cells(first_cells(plan.runs()[at], figures[at].verdict));
-    for (const auto& [measure, value] : with_zeros(figures[at], throughputs)) {
+    for (const auto& [measure, value] : with_zeros(figures[at], plan.runs()[at], throughputs)) {
       std::string& label = labels[measure];
       if (label.empty()) label = measure_cells(*measure);
       csv += fmt::format("{}{:d},{}{}\n", run, figures[at].counts(), label, value);

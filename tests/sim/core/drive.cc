@@ -51,7 +51,10 @@ class Drive::Mount final : public Disk {
   }
 
   uint64_t room() override { return drive_.full_ ? 0 : UINT32_MAX; }
-  FileTimes times_of(const std::string& /*path*/) override { return {}; }
+  FileTimes times_of(const std::string& path) override {
+    const std::shared_ptr<Node> node = drive_.find(path);
+    return node ? FileTimes{node->changed, node->changed} : FileTimes{};
+  }
 
   std::vector<std::string> names_in(const std::string& folder) override {
     enter();
@@ -70,6 +73,7 @@ class Drive::Mount final : public Disk {
 
   void rename(const std::string& from, const std::string& to) override {
     enter();
+    drive_.before_rename(to);
     link(to, existing(from));
     unlink(from);
     drive_.on_rename(to);
@@ -104,7 +108,8 @@ class Drive::Mount final : public Disk {
   }
 
   void wait_for_platter() {
-    process_.sleep(simulation().between(100us, simulation().chance(0.002) ? 3s : 3ms));
+    process_.sleep(drive_.extra_sync_time_ +
+                   simulation().between(100us, simulation().chance(0.002) ? 3s : 3ms));
     enter();
   }
 
@@ -149,6 +154,7 @@ class Drive::File final : public DiskFile {
   uint64_t size() const override { return node_->bytes.size(); }
 
   size_t read(char* into, size_t size, uint64_t offset) const override {
+    mount_.drive_.on_read(path_, size);
     return offset > node_->bytes.size() ? 0 : node_->bytes.copy(into, size, offset);
   }
 
@@ -253,11 +259,12 @@ void Drive::roll_back() {
   ++losses_;
 }
 
-void Drive::damage(const std::string& path) {
+void Drive::damage(const std::string& path, bool is_by_program) {
   const std::shared_ptr<Node> node = find(path);
   if (!node || node->bytes.empty() || node->damaged) return;
   node->damaged = simulation_.below(node->bytes.size());
   node->bytes[*node->damaged] ^= 1;
+  if (is_by_program) node->changed = simulation_.now();
   ++losses_;
 }
 

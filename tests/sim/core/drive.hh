@@ -25,8 +25,9 @@ class Drive {
   // As if every file had been copied here by a program.
   void copy_every_file() { renew_identities(*root_); }
   void set_full(bool full) { full_ = full; }
-  // Flips a bit, if there is such a file.
-  void damage(const std::string& path);
+  void slow_syncs_by(Nanos span) { extra_sync_time_ = span; }
+  // Flips a bit, if there is such a file. Only a program that does so changes the file's times.
+  void damage(const std::string& path, bool is_by_program = false);
 
   // As `cp -n` does, with the bytes given to it: writes the first half, and returns what writes the rest.
   std::function<void()> begin_copy(const std::string& path, const std::string& bytes);
@@ -37,7 +38,9 @@ class Drive {
   bool keeps(const std::string& path) const;
 
   // Called with the new path.
-  std::function<void(const std::string&)> on_rename = [](const std::string&) {};
+  std::function<void(const std::string&)> before_rename = [](const std::string&) {},
+                                          on_rename = before_rename;
+  std::function<void(const std::string& path, size_t bytes)> on_read = [](const std::string&, size_t) {};
   // Grows whenever something may have ceased to be kept.
   uint64_t losses() const { return losses_; }
 
@@ -49,6 +52,7 @@ class Drive {
     std::string bytes;
     uint64_t identity = 0;
     size_t synced = 0;
+    Nanos changed{};
     std::optional<size_t> damaged;  // At which byte.
   };
   class Mount;
@@ -61,6 +65,7 @@ class Drive {
   Simulation& simulation_;
   std::shared_ptr<Node> root_, snapshot_;
   bool full_ = false;
+  Nanos extra_sync_time_{0};
   uint64_t files_made_ = 0, losses_ = 0;
 };
 

@@ -31,12 +31,13 @@ void Simulation::require(bool holds, std::string_view promise) {
   breach_ = fmt::format("at {:.6f} s: {}", to_seconds(now_), promise);
 }
 
-World::World(std::string its_name, std::function<void(Simulation&)> its_play) {
-  all()[std::move(its_name)] = std::move(its_play);
+World::World(std::string its_name, std::function<void(Simulation&)> its_play, uint64_t its_stride)
+    : play(std::move(its_play)), stride(its_stride) {
+  all()[std::move(its_name)] = this;
 }
 
-std::map<std::string, std::function<void(Simulation&)>>& World::all() {
-  static std::map<std::string, std::function<void(Simulation&)>> worlds;
+std::map<std::string, const World*>& World::all() {
+  static std::map<std::string, const World*> worlds;
   return worlds;
 }
 

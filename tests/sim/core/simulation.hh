@@ -72,9 +72,12 @@ class Simulation {
 
 // A part of the system under faults, with its checks. `play` sets it up and calls Simulation::run.
 struct World {
-  World(std::string its_name, std::function<void(Simulation&)> its_play);
+  World(std::string its_name, std::function<void(Simulation&)> its_play, uint64_t its_stride = 1);
 
-  static std::map<std::string, std::function<void(Simulation&)>>& all();
+  static std::map<std::string, const World*>& all();
+
+  const std::function<void(Simulation&)> play;
+  const uint64_t stride;  // Of a costly world, only every so many seeds are played among the other worlds'.
 };
 
 }  // namespace skein::sim

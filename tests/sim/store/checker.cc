@@ -26,6 +26,15 @@ void Checker::note_harm(bool is_old_disk) {
   for (auto& [id, run] : runs_) --run.harms_to_bear;
 }
 
+void Checker::require_three_copies(Nanos saved_before) {
+  for (auto& [id, run] : runs_) {
+    if (!run.is_promised() || run.saved->time > saved_before) continue;
+    for (const std::string& path : run.paths)
+      require(copies_of(path) >= 3, path, "repair has left it under three copies");
+    run.harms_to_bear = 2;
+  }
+}
+
 void Checker::note_published(const std::string& path) {
   if (!path.starts_with("runs/") || path.find("/revision-") == std::string::npos) return;
   if (!published_.insert(path).second) return;

@@ -21,6 +21,8 @@ class Checker {
   // A disk that is emptied, rolled back or damaged. Something saved with N copies must outlast N - 1 of them.
   bool can_bear_harm() const;
   void note_harm(bool is_old_disk);
+  // Repair has had its time. What was saved before that moment must have three copies, and bears two harms.
+  void require_three_copies(Nanos saved_before);
   // Every copy of one of its objects was damaged. It may then be lost, but never wrong.
   void excuse(const std::string& run) { runs_[run].excused = true; }
 

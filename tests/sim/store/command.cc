@@ -4,9 +4,22 @@
 
 namespace skein::sim {
 
+std::vector<Reply> Command::call_roll() {
+  std::vector<Reply> replies(lab_.in_file);
+  process_.run_together(replies.size(), [&](size_t host) {
+    try {
+      lab_.network.dial(process_, machine_, host, "status", kPatience);
+      replies[host].status.emplace();
+    } catch (const WireError&) {
+      replies[host].is_off = !process_.is_alive();  // So that a dead client stops waiting.
+    }
+  });
+  return replies;
+}
+
 ClusterResults Command::connect() {
   std::vector<size_t> hosts;
-  process_.run_together(lab_.hosts(), [&](size_t host) {
+  process_.run_together(lab_.in_file, [&](size_t host) {
     try {
       lab_.network.dial(process_, machine_, host, "status", kPatience);
       hosts.push_back(host);
@@ -74,7 +87,8 @@ StoredRun Command::download(Results& results, Listing listing) {
 
 bool Command::run(const std::string& id) {
   return attempt("run " + id, [&] {
-    if (!launch_toy_run(lab_, process_, machine_, id)) throw std::runtime_error("it did not start");
+    if (!launch_toy_run(lab_, process_, machine_, id, 1 + lab_.simulation.below(6)))
+      throw std::runtime_error("it did not start");
     checker_.told_started(id, began_);
     // A client that has lost sight of the run may ask too soon, and a slow one late.
     const Nanos length = std::chrono::milliseconds{500} * lab_.scripts.at(id).ticks;
@@ -82,6 +96,30 @@ bool Command::run(const std::string& id) {
     ClusterResults results = connect();
     download(results, results.conclude(id));
   });
+}
+
+std::optional<StoredRun> Command::run_on(const std::string& id, const std::vector<size_t>& group,
+                                         unsigned ticks) {
+  std::optional<StoredRun> stored;
+  attempt("run " + id, [&] {
+    has_started_ = launch_toy_run(lab_, process_, machine_, id, ticks, group);
+    if (!has_started_) throw std::runtime_error("it did not start");
+    checker_.told_started(id, began_);
+    process_.sleep(std::chrono::milliseconds{500} * ticks);
+    OutageWait outage({.call_roll = [this] { return call_roll(); },
+                       .tell_of_wait = [this] { lab_.simulation.count("outages waited out"); }},
+                      OutageWait::kUsualPatience, process_);
+    std::vector<size_t> hosts = outage.wait().answering;
+    std::stable_partition(hosts.begin(), hosts.end(),
+                          [&](size_t host) { return std::ranges::count(group, host) > 0; });
+    if (hosts.empty()) throw WireError("no host answers");
+    ClusterResults results(
+        [this](size_t host, const auto& request, const auto& hear) { call(host, request, hear); }, hosts,
+        process_);
+    results.bear(outage);
+    stored = download(results, results.conclude(id));
+  });
+  return stored;
 }
 
 std::optional<Listing> Command::list() {

@@ -13,6 +13,9 @@ class Command {
       : lab_(lab), checker_(checker), process_(process), machine_(machine), began_(checker.now()) {}
 
   bool run(const std::string& id);
+  // On those hosts, and it waits out an outage.
+  std::optional<StoredRun> run_on(const std::string& id, const std::vector<size_t>& group, unsigned ticks);
+  bool has_started() const { return has_started_; }
   std::optional<Listing> list();
   // These take "last" too.
   std::optional<StoredRun> fetch(const std::string& run, bool or_draft);
@@ -20,6 +23,7 @@ class Command {
   bool remove(const std::string& run);
 
  private:
+  std::vector<Reply> call_roll();
   ClusterResults connect();
   void call(size_t host, const ControlMessage& request, const std::function<bool(ControlMessage)>& hear);
   std::string resolve(Results& results, const std::string& run, bool to_remove);
@@ -31,6 +35,7 @@ class Command {
   Process& process_;
   const size_t machine_;
   const Checker::Moment began_;
+  bool has_started_ = false;
 };
 
 }  // namespace skein::sim

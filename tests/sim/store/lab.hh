@@ -3,6 +3,7 @@
 #include <list>
 
 #include "cluster/archive/archive.hh"
+#include "cluster/store/upkeep_clock.hh"
 #include "sim/core/drive.hh"
 #include "sim/core/network.hh"
 
@@ -21,11 +22,14 @@ struct RunScript {
   uint64_t order = 0;
 };
 
+class LabHost;
+
 // A cluster's machines, and those of its clients, which are numbered after them.
 struct Lab {
   static constexpr size_t kClientMachines = 2;
 
-  Lab(Simulation& its_simulation, size_t hosts) : simulation(its_simulation), running(hosts) {
+  Lab(Simulation& its_simulation, size_t hosts)
+      : simulation(its_simulation), in_file(hosts), running(hosts), served(hosts) {
     for (size_t host = 0; host < hosts; ++host) {
       names.push_back(fmt::format("h{}", host));
       drives.emplace_back(simulation);
@@ -37,10 +41,15 @@ struct Lab {
   Process& new_process() { return processes.emplace_back(simulation); }
 
   Simulation& simulation;
+  size_t in_file;  // The cluster file has only the first so many hosts. Each reads it as it starts.
+  Nanos glance = UpkeepClock::kInterval;  // How often a host asks its UpkeepClock.
+  uint64_t slice_bytes = Scrubber::kSliceBytes;
+  size_t scenario_bytes = 0;  // At least.
   std::vector<std::string> names;
   std::deque<Drive> drives;
   std::list<Process> processes;
   std::vector<Process*> running;
+  std::vector<std::weak_ptr<LabHost>> served;
   std::map<std::string, RunScript> scripts;
   Network network{simulation};
 };

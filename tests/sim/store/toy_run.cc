@@ -101,11 +101,13 @@ void carry_out(Lab& lab, Process& process, Archive& archive, RunScript& script, 
 
 }  // namespace
 
-bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string& run) {
-  RunScript& script = lab.scripts[run] = {.id = run, .ticks = 1 + lab.simulation.below(6)};
+bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string& run, unsigned ticks,
+                    const std::vector<size_t>& group) {
+  RunScript& script = lab.scripts[run] = {.id = run, .ticks = ticks};
   script.order = lab.scripts.size();
   std::vector<std::unique_ptr<Socket>> hosts(lab.hosts());
   client.run_together(hosts.size(), [&](size_t host) {
+    if (!group.empty() && std::ranges::count(group, host) == 0) return;
     try {
       hosts[host] = lab.network.dial(client, machine, host, "run", kPatience);
     } catch (const WireError&) {
@@ -121,6 +123,7 @@ bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string
   for (size_t host = 0; host < hosts.size(); ++host) {
     if (hosts[host]) script.machines.push_back(host);
   }
+  if (script.machines.size() < group.size()) return false;
   script.records.resize(script.machines.size());
   script.part_saved.resize(script.machines.size());
   try {
@@ -145,7 +148,7 @@ void take_part_in_toy_run(Lab& lab, Process& process, Archive& archive, Socket& 
   const auto hosts = static_cast<uint32_t>(script.machines.size());
   std::optional<Enrolment> enrolment;
   try {
-    archive.store().put({run, kScenarioObject}, std::to_string(hosts) + " hosts;");
+    archive.store().put({run, kScenarioObject}, fmt::format("{} hosts;{:{}}", hosts, "", lab.scenario_bytes));
     const ObjectKey start = archive.store().put({run, start_name({script.order, hosts})}, {}).key;
     if (self == 0 && !archive.save({{run, kScenarioObject}, start}).saved) return;
     enrolment.emplace(archive.store(), run, static_cast<HostId>(self));

@@ -6,8 +6,9 @@
 // host, and mirrors of the parts. A part is lines of text.
 namespace skein::sim {
 
-// The client's side. Returns whether any host started.
-bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string& run);
+// The client's side. Returns whether any host started. With no `group`, it uses all that answer.
+bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string& run, unsigned ticks,
+                    const std::vector<size_t>& group = {});
 // A host's side, from its reservation until it has put the run away.
 void take_part_in_toy_run(Lab& lab, Process& process, Archive& archive, Socket& client,
                           const std::string& run);

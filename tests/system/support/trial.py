@@ -43,10 +43,15 @@ class Trial:
         """Returns at a seeded instant, once every probe has heard from the others for a while."""
         self.summary = self.skein.wait_for_run_time(self.run, 1, *self.machines.options)
         for name in self.endpoint_of.values():
-            log = self.logs / f"{name}.log"
-            wait_until(lambda: log.exists() and log.read_text().count("received") > 50, f"traffic at {name}")
+            wait_until(lambda: self._has_heard_enough(name), f"traffic at {name}")
         time.sleep(self.random.uniform(0, 0.5))
         return self
+
+    def _has_heard_enough(self, name):
+        has_ended, log = self.run.status is not None, self.logs / f"{name}.log"
+        is_enough = log.exists() and log.read_text().count("received") > 50
+        assert is_enough or not has_ended, f"the run ended with too little traffic at {name}: {self.run}"
+        return is_enough
 
     def note(self, kind, hosts, unix_ns=None, **details):
         unix_ns = unix_ns or time.time_ns()

@@ -11,8 +11,8 @@ export function headline({nodes, synthetic, real, releases, handovers, offline})
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
       'Synthetic packets', scaled(synthetic.offered),
-      synthetic.mixed ?
-          'of which some were sampled' :
+      synthetic.mixed || synthetic.unsure ?
+          (synthetic.mixed ? 'of which some were sampled' : 'whose loss may not be the exact model\'s') :
           synthetic.offered > 0 ?
           `${percent(synthetic.delivered, synthetic.offered)} delivered${
               synthetic.mean_delay_ns === null ? '' : `, in ${span(synthetic.mean_delay_ns)}`}` :

@@ -87,6 +87,17 @@ TEST_F(OneResultTest, AnAdoptedDraftIsTheResultAndLateRecordsOnlyAddToIt) {
   EXPECT_EQ(again.revision("latest").parts.size(), 3);
 }
 
+TEST_F(OneResultTest, LastDoesNotPassOverAnAdoptedDraftThatHasNoOrder) {
+  run_.end_all();
+  put_run("1-before", Nanos{1});
+  put_parts("2-adopted", {});
+  EXPECT_EQ(archive_.last({}, false), "1-before");
+  ASSERT_TRUE(archive_.adopt("2-adopted").runs.at(0).saved);
+  EXPECT_THAT([&] { archive_.last({}, false); }, ThrowsMessage<InputError>(HasSubstr("2-adopted")));
+  put_run("3-after", Nanos{2});
+  EXPECT_EQ(archive_.last({}, false), "3-after");
+}
+
 TEST_F(OneResultTest, AResultThatTurnsUpWinsOverAnAdoptedDraft) {
   cut_off_last_host();
   const Revision told = put_first({0, 1}, Author::kHost);

@@ -52,6 +52,44 @@ TEST(Fit, AdvisesASampleThatFitsAndIsAllowed) {
   EXPECT_THAT(managed.remedy(), HasSubstr("tail_drop"));
 }
 
+TEST(Fit, AdvisesNoSampleBesideALeadOrIfTooMuchWouldRunWhole) {
+  std::string endpoints = "endpoints=[";
+  for (int at = 0; at < 12; ++at)
+    endpoints += fmt::format(R"({{name="e{}",lat={},lon={}}},)", at, 40 * (at % 3 - 1), 30 * at - 170);
+  const auto fit_with = [&](const char* background) {
+    return preview_of({{endpoints + "]", background}, 300}, {room_with(4)}).fit;
+  };
+  EXPECT_TRUE(fit_with("background={sample=1}").sample);
+  EXPECT_THAT(fit_with("background={sample=1,hot='0 %'}").remedy(), HasSubstr("run whole"));
+  EXPECT_FALSE(fit_with("background={sample=0.1,hot='0 %'}").fits());
+  EXPECT_THAT(fit_with("background={lead='1 s'}").remedy(), HasSubstr("a lead allows no sample"));
+}
+
+TEST(Fit, UnderALeadWorkersMayBeBusierUnlessHostsWaitForEachOther) {
+  const auto limit_for = [](size_t hosts, const char* background) {
+    return preview_of({{background}, 3000}, std::vector(hosts, room_with(4))).fit.problems.at(0);
+  };
+  EXPECT_THAT(limit_for(1, "background={}"), HasSubstr("up to 70%"));
+  EXPECT_THAT(limit_for(1, "background={lead='1 s'}"), HasSubstr("up to 80%"));
+  EXPECT_THAT(limit_for(2, "background={lead='1 s'}"), HasSubstr("up to 60%"));
+  EXPECT_THAT(limit_for(2, "background={lead='1 s',slack='20 ms'}"), HasSubstr("up to 70%"));
+}
+
+TEST(Fit, TheFrontsHostHasNoSatellitesFromFourMachinesOn) {
+  HostRoom room = room_with(8);
+  room.has_network = true;
+  const Overrides heavy{{"endpoints=[{name='e',lat=0,lon=0}]", "background={lead='1 s',slack='20 ms'}"}, 100};
+  EXPECT_GT(preview_of(heavy, std::vector(3, room)).needs[0].work_cores, 0);
+  std::vector rooms(4, room);
+  EXPECT_EQ(preview_of(heavy, rooms).needs[0].work_cores, 0);
+
+  rooms[2].has_front = rooms[2].rests = true;
+  const Preview rehearsed = preview_of(heavy, rooms);
+  EXPECT_EQ(rehearsed.placement.front, HostId{2});
+  EXPECT_GT(rehearsed.needs[0].work_cores, 0);
+  EXPECT_EQ(rehearsed.needs[0].plan.io_threads, 0U);
+}
+
 TEST(Fit, CountsADownloadForEachTerminalAndSaysHowManyFit) {
   const auto checked = [](unsigned terminals, unsigned cores, unsigned other_cores, double scale = 1) {
     HostRoom room = room_with(cores);

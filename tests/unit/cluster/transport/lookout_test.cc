@@ -1,8 +1,12 @@
 #include "cluster/transport/lookout.hh"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
+
+#include <cstdlib>
 
 #include "cluster/transport/dialer.hh"
+#include "cluster/transport/name_book.hh"
 #include "cluster/transport/socket.hh"
 #include "support/wire_testing.hh"
 
@@ -27,6 +31,23 @@ TEST(Lookout, ASilentHostIsNotWaitedForAgainUntilItAnswers) {
 
   mute = {};
   EXPECT_TRUE(eventually([] { return names_looked_out_for().empty(); }));
+}
+
+// A lookout may still be calling when the process ends, and its owner may be older than the book of names.
+TEST(NameBookDeathTest, AnswersWhileTheProcessEnds) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  static constexpr auto kLookUp = [] {
+    for (uint16_t port = 7001; port < 7020; ++port) {
+      if (addresses_of("localhost", port).empty()) std::abort();
+    }
+  };
+  const auto end = [] {
+    ::mallopt(M_PERTURB, 0xa5);  // Spoils what is freed.
+    if (std::atexit(+kLookUp) != 0) std::abort();
+    kLookUp();
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe): that is what it tests.
+  };
+  EXPECT_EXIT(end(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

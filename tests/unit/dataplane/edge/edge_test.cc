@@ -62,19 +62,23 @@ pid_t ring_keeper() {
   }
 }
 
-// Changes the hub's end of `b`'s veth, through one of the edge's own packet sockets. It then refuses packets
-// as it does when a core has a full backlog, which a test cannot bring about.
-void change_hub_end(unsigned long change, ifreq request) {
-  std::string_view{"station1"}.copy(request.ifr_name, IFNAMSIZ - 1);
+std::vector<int> packet_sockets() {
+  std::vector<int> sockets;
   for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
     const int fd = std::stoi(entry.path().filename());
     int domain = 0;
     socklen_t size = sizeof domain;
-    if (getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) != 0 || domain != AF_PACKET) continue;
-    check_call(ioctl(fd, change, &request), "change the hub's end");
-    return;
+    if (getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_PACKET)
+      sockets.push_back(fd);
   }
-  FAIL() << "the edge has no packet socket";
+  return sockets;
+}
+
+// Changes the hub's end of `b`'s veth, through one of the edge's own packet sockets. It then refuses packets
+// as it does when a core has a full backlog, which a test cannot bring about.
+void change_hub_end(unsigned long change, ifreq request) {
+  std::string_view{"station1"}.copy(request.ifr_name, IFNAMSIZ - 1);
+  check_call(ioctl(packet_sockets().at(0), change, &request), "change the hub's end");
 }
 
 // A real edge with real applications, whose engine is the test. Servers `a` and `b` are 5 ms from one
@@ -163,14 +167,23 @@ class EdgeTest : public testing::Test, public EnginePort {
     tick_until([&] { return edge_->totals().real.ended() > 0; });
     edge_->finish();
   }
-  // Runs on `b`, with its output in the file "b".
-  std::unique_ptr<GuestProcess> start_on_b(const std::string& script) {
+  // Its output is in the file "a" or "b".
+  std::unique_ptr<GuestProcess> start_on(EndpointId endpoint, const std::string& script) {
+    const std::filesystem::path output = folder_ / (endpoint == EndpointId{0} ? "a" : "b");
     const auto file = [&] {
-      return FileDescriptor{open((folder_ / "b").c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
-                            "open"};
+      return FileDescriptor{open(output.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600), "open"};
     };
-    return edge_->exec(EndpointId{1}, {"bash", "-c", script}, {"PATH=/usr/sbin:/usr/bin:/bin"}, file(),
-                       file(), file(), false);
+    return edge_->exec(endpoint, {"bash", "-c", script}, {"PATH=/usr/sbin:/usr/bin:/bin"}, file(), file(),
+                       file(), false);
+  }
+  std::unique_ptr<GuestProcess> start_on_b(const std::string& script) {
+    return start_on(EndpointId{1}, script);
+  }
+  // Before start(). False if this machine cannot.
+  bool steer() {
+    edge_cores_ = {allowed_cores().front()};
+    app_cores_ = {allowed_cores().back()};
+    return kernel_reports_veth_drops() && edge_cores_ != app_cores_;
   }
   // Every packet goes straight to its endpoint, and time passes in strides that leave backlogs.
   void send_a_file(std::string_view address) {
@@ -251,10 +264,43 @@ TEST_F(EdgeTest, ABacklogOfSegmentsIsJoinedAndEachHasItsRow) { send_a_file("10.0
 TEST_F(EdgeTest, SegmentsAreJoinedOverIpv6) { send_a_file("fd00::2"); }
 
 TEST_F(EdgeTest, SegmentsAreJoinedForASteeredEndpoint) {
-  if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
-  edge_cores_ = {allowed_cores().front()};
-  app_cores_ = {allowed_cores().back()};
+  if (!steer()) GTEST_SKIP() << "packets are not steered";
   send_a_file("10.0.0.2");
+}
+
+// `b` sends these as its TCP would, but needs no answers. Each is 30 segments, and its port is its number.
+std::string large_sends_to_a(size_t count, size_t datagrams_after_each) {
+  return fmt::format(R"(python3 -c 'import socket, struct
+wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+wire.setsockopt(263, 15, 1)  # PACKET_VNET_HDR
+wire.bind(("eth0", 0))
+other = socket.socket(type=socket.SOCK_DGRAM)
+for number in range({}):
+    head = struct.pack("=2B4H", 1, 1, 54, 1000, 34, 16) + bytes([2] * 12) + bytes([8, 0])
+    ip = struct.pack("!10H", 0x4500, 30040, 0, 0x4000, 0x4006, 0, 0xA00, 2, 0xA00, 1)
+    tcp = struct.pack("!10H", number, 9, 0, 0, 0, 1, 0x5010, 100, 0, 0)
+    wire.send(head + ip + tcp + b"".join(bytes([number, at] * 500) for at in range(30)))
+    for _ in range({}):
+        other.sendto(b"", ("10.0.0.1", 9))')",
+                     count, datagrams_after_each);
+}
+
+TEST_F(EdgeTest, LargeSendsKeepTheirBytesAndTheirOrderThroughAStall) {
+  steer();
+  constexpr size_t kSends = 200, kBetween = SharedRing::kSlots / 2 / kSends, kEach = 30 + kBetween;
+  std::vector<std::string> seen;
+  intercept_ = [&](RealHandle packet) { seen.emplace_back(packet->bytes()); };
+  start("true");
+  threads_.clear();
+  ASSERT_EQ(start_on_b(large_sends_to_a(kSends, kBetween))->wait(), 0);
+  edge_->finish();
+  ASSERT_EQ(seen.size(), kSends * kEach);
+  for (size_t at = 0; at < seen.size(); ++at) {
+    std::string payload;
+    while (at % kEach < 30 && payload.size() < 1000)
+      payload += {static_cast<char>(at / kEach), static_cast<char>(at % kEach)};
+    ASSERT_EQ(seen[at].substr(payload.empty() ? 28 : 40), payload) << at;
+  }
 }
 
 // Linux 7.3 refuses to join two segments of one byte that have options. A gap follows each pair here.
@@ -408,40 +454,82 @@ TEST_F(EdgeTest, OneTurnEmptiesTheRing) {
   EXPECT_EQ(edge_->totals().real.offered, kSent);
 }
 
-TEST_F(EdgeTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
-  if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
-  edge_cores_ = {allowed_cores().front()};
-  app_cores_ = {allowed_cores().back()};
-  constexpr size_t kSent = SendTick::kCountForStep;
-  start(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1, 4 * kSent);
-  wait_for_script();
-  clock_.time = RunTime{1ms};
-  std::vector<RealHandle> packets(kSent);
-  for (RealHandle& packet : packets) packet = next_injected();
-  threads_.clear();
+// `a` sends just enough packets to `b` to start a tick.
+class TickTest : public EdgeTest {
+ protected:
+  static constexpr size_t kSent = SendTick::kCountForStep;
 
-  // They are due one each microsecond. The tasks are served as a scheduler's thread would.
-  constexpr RunTime kFirstDue{25ms};
-  for (size_t at = 0; at < kSent; ++at) {
-    packets[at]->reached = packets[at]->time = kFirstDue - 5ms + at * 1us;
-    edge_->arrive(std::move(packets[at]));
-  }
-  const auto serve_at = [&, tasks = edge_->tasks()](RunTime now) {
-    clock_.time = now;
-    for (Task* const task : tasks) {
-      if (task->waiting_since(now) <= now) task->try_turn(now);
+  // They are due one each `gap`, and the tasks are served as a scheduler's thread would. Returns their rows.
+  std::vector<Ending> deliver(std::string_view script, Nanos gap) {
+    start("true", 1, 4 * kSent);
+    EXPECT_EQ(start_on(EndpointId{0}, std::string{script})->wait(), 0);
+    clock_.time = RunTime{1ms};
+    std::vector<RealHandle> packets(kSent);
+    for (RealHandle& packet : packets) packet = next_injected();
+    threads_.clear();
+
+    RunTime due{24ms};
+    for (RealHandle& packet : packets) {
+      packet->reached = packet->time = (due += gap) - 5ms;
+      edge_->arrive(std::move(packet));
     }
-  };
-  for (RunTime now{20ms}; now <= kFirstDue + kSent * 1us + SendTick::kStep; now += 1us) serve_at(now);
-  edge_->finish();
-  size_t delivered = 0;
-  for (const Ending& one : records_.endings) {
-    if (one.fate != Fate::kDelivered) continue;
-    ++delivered;
-    EXPECT_GE(one.released, one.due);
-    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
+    const std::vector<Task*> tasks = edge_->tasks();
+    for (RunTime now{20ms}; now <= due + SendTick::kStep; now += 500ns) {
+      clock_.time = now;
+      for (Task* const task : tasks) {
+        if (task->waiting_since(now) <= now) task->try_turn(now);
+      }
+    }
+    edge_->finish();
+    std::vector<Ending> rows = records_.endings;
+    std::erase_if(rows, [](const Ending& one) { return one.fate != Fate::kDelivered; });
+    EXPECT_EQ(rows.size(), kSent);
+    for (const Ending& one : rows) EXPECT_GE(one.released, one.due);
+    return rows;
   }
-  EXPECT_EQ(delivered, kSent);
+
+  // Of one flow, with 100 bytes each. `spoil` is added to the checksum of segment `number`.
+  static std::string segments(std::string_view spoil = "0") {
+    return fmt::format(R"(python3 -c 'import socket, struct
+raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
+for number in range({}):
+    words = [1000, 9, 0, 100 * number, 0, 1, 0x5010, 100, 0, 0]
+    words[8] = -(sum(words) + 0x0A00 + 1 + 0x0A00 + 2 + 6 + 120 + ({})) % 0xFFFF
+    raw.sendto(struct.pack("!10H", *words) + bytes(100), ("10.0.0.2", 0))')",
+                       kSent, spoil);
+  }
+};
+
+TEST_F(TickTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
+  if (!steer()) GTEST_SKIP() << "packets are not steered";
+  for (const Ending& one :
+       deliver(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1us))
+    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
+}
+
+// Ten are too few to be joined as a backlog.
+TEST_F(TickTest, TheSegmentsOfOneTickAreJoinedAndEachHasItsRow) {
+  if (!steer()) GTEST_SKIP() << "packets are not steered";
+  const std::vector<Ending> rows = deliver(segments(), SendTick::kStep / 10);
+  EXPECT_THAT(rows, Each(Field(&Ending::joined, 10)));
+  for (size_t at = 0; at < rows.size(); ++at) {
+    EXPECT_EQ(rows[at].due, RunTime{24ms} + (at + 1) * SendTick::kStep / 10);
+    EXPECT_GE(rows[at].released, RunTime{24ms} + (at / 10 + 1) * SendTick::kStep) << "the wait is its error";
+  }
+  ASSERT_EQ(start_on_b("cat /sys/class/net/eth0/statistics/rx_packets")->wait(), 0);
+  EXPECT_EQ(std::stoul(read_file(folder_ / "b")), kSent / 10);
+}
+
+TEST_F(TickTest, ASegmentWithAWrongChecksumGoesAlone) {
+  if (!steer()) GTEST_SKIP() << "packets are not steered";
+  const std::vector<Ending> rows = deliver(segments("number % 10 == 3"), SendTick::kStep / 10);
+  constexpr std::array kJoined{3, 3, 3, 0, 6, 6, 6, 6, 6, 6};
+  for (size_t at = 0; at < rows.size(); ++at) EXPECT_EQ(rows[at].joined, kJoined[at % 10]) << at;
+}
+
+TEST_F(TickTest, WithNoTickEachSegmentGoesAloneAtItsOwnTime) {
+  for (const Ending& one : deliver(segments(), SendTick::kStep / 10))
+    EXPECT_EQ(std::tuple(one.joined, one.released), std::tuple(0, one.due));
 }
 
 TEST_F(EdgeTest, APacketThatIsRefusedForLongIsDropped) {
@@ -614,6 +702,19 @@ TEST_F(EdgeTest, WithoutItsKeeperTheRingIsStillUsedAgainAndItsLossesAreCounted) 
   edge_->finish();
   EXPECT_EQ(std::tuple(edge_->totals().real.offered, edge_->totals().emulator_drops),
             std::tuple(kSent + 1000, 1000));
+}
+
+TEST_F(EdgeTest, EachSegmentOfALargeSendThatAFullRingLosesHasARow) {
+  steer();
+  intercept_ = [](RealHandle) {};
+  start("true");
+  threads_.clear();
+  ASSERT_EQ(kill(ring_keeper(), SIGKILL), 0);
+  ASSERT_EQ(start_on_b(datagrams_to_a(SharedRing::kSlots))->wait(), 0);
+  ASSERT_EQ(start_on_b(large_sends_to_a(3, 0))->wait(), 0);
+  edge_->finish();
+  EXPECT_EQ(std::tuple(edge_->totals().real.offered, edge_->totals().emulator_drops),
+            std::tuple(SharedRing::kSlots + 90, 90));
 }
 
 // It refuses them in the same way when the sender's core has a full backlog.

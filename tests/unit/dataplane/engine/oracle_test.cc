@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/random.hh"
 #include "dataplane/engine/reference_model.hh"
 #include "dataplane/engine/scripted_edge.hh"
@@ -331,6 +333,7 @@ busy = "20 %"
   Overrides overrides{{pick(random, {"isl.burst=0 B", "isl.burst=3 kB", "satellite.burst=2 kB"})}};
   overrides.background["sample"] = pick(random, {"0.7", "0.3", "0.125", "0.05"});
   const unsigned hosts = 1 + GetParam() % 5, workers = pick(random, {1, 2, 4});
+  overrides.background["pairs"] = GetParam() % 3 == 0 ? "[]" : R"([["e0", "near"], ["e0", "e1"]])";
   SCOPED_TRACE(fmt::format("{} hosts x {} workers, sample {}, {}\n{}", hosts, workers,
                            overrides.background["sample"], overrides.sets[0], toml));
   compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);
@@ -822,6 +825,73 @@ TEST_P(OwnLinksOracle, ThePolicyCapacityEndsAsInThePlainModel) {
   SCOPED_TRACE(
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
   compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
+}
+
+class MatrixOracle : public Oracle {};
+INSTANTIATE_TEST_SUITE_P(Seeds, MatrixOracle, testing::Range(1, 7));
+
+std::string random_matrix(Random& random) {
+  const std::array ends{"world", "city", "g0", "g1", "g2", "Paris", "Tokyo", "Lima"};
+  std::string rows =
+      "from,to,rate_kbps,start_ms,stop_ms\ngateway,city,900,,\nLima,gateway,400,,\nworld,world,900,,\n";
+  for (const std::string_view from : ends) {
+    for (const std::string_view to : ends) {
+      if (from == to) continue;
+      for (const char* times : {pick(random, {"0,200", "45,130"}), pick(random, {"200,", "310,470"})})
+        rows += fmt::format("{},{},{},{}\n", from, to, pick(random, {0, 50, 300, 1500}), times);
+    }
+  }
+  return rows;
+}
+
+void expect_tally(const DemandTally& tally, const std::vector<FlowEnd>& ends) {
+  std::vector<Nanos> delays;
+  for (const FlowEnd& end : ends) {
+    if (end.fate == Fate::kDelivered) delays.push_back(end.delay);
+  }
+  EXPECT_EQ(tally.queue_full, std::ranges::count(ends, Fate::kQueueFull, &FlowEnd::fate));
+  EXPECT_EQ(tally.no_link, std::ranges::count(ends, Fate::kNoLink, &FlowEnd::fate));
+  ASSERT_EQ(tally.delivered, delays.size());
+  if (delays.empty()) return;
+  std::ranges::sort(delays);
+  EXPECT_EQ(tally.least_delay, delays.front());
+  EXPECT_EQ(tally.mean_delay(), std::accumulate(delays.begin(), delays.end(), Nanos{0}) / std::ssize(delays));
+  const double p99_s = to_seconds(delays[(99 * delays.size() + 99) / 100 - 1]);
+  EXPECT_NEAR(to_seconds(tally.delay_p99()), p99_s, 0.004 * p99_s);
+}
+
+TEST_P(MatrixOracle, EachDemandEndsAsInThePlainModel) {
+  Random random{key_of(GetParam(), 76)};
+  const std::string toml = random_scenario(random) + "[[traffic]]\nmatrix = 'tm.csv'\nsize = '300 B'\n" +
+                           pick(random, {"", "on = '20 ms'\noff = '30 ms'\n"}) +
+                           "[[traffic]]\nfrom = 'a/1/*'\nto = 'gateway'\nrate = '1 Mbit/s'\n";
+  Overrides overrides{{pick(random, {"handover.policy=highest", "handover.policy=capacity"})}};
+  const bool has_slack = GetParam() == 5;
+  if (has_slack) overrides.sets.emplace_back("record.demands=false");
+  if (GetParam() == 6) overrides.background["sample"] = "0.3";
+  const unsigned hosts = has_slack ? 3 : pick(random, {1, 2, 5}), workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
+  const Scenario scenario =
+      with_rounded_times({{"scenario.toml", toml}, {"tm.csv", random_matrix(random)}}, overrides);
+  const Network network{has_slack ? with_random_slack(scenario, random, hosts) : scenario};
+
+  const ReferenceRun expected = run_reference_model(network);
+  TestCluster cluster{network, hosts, workers};
+  if (!has_slack) cluster.move_at_random(network, random);
+  expect_synthetic_totals(cluster.run_offline(), expected.totals);
+  if (GetParam() >= 5) return;  // Slack and a sample have no tallies.
+  std::vector<DemandTally> tallies(scenario.demands);
+  for (Engine& engine : cluster.engines) {
+    const std::vector<DemandTally> own = engine.take_demands();
+    for (size_t row = 0; row < own.size(); ++row) tallies.at(row) += own[row];
+  }
+  // Only the last entry's flows have further numbers, towards other gateways.
+  const std::vector<uint32_t>& rows = cluster.demand.rows_of_flows();
+  std::vector<std::vector<FlowEnd>> ends(scenario.demands);
+  for (const FlowEnd& end : expected.flow_ends)
+    (end.flow < rows.size() ? ends[rows[end.flow]] : ends.back()).push_back(end);
+  for (size_t row = 0; row < ends.size(); ++row) expect_tally(tallies[row], ends[row]);
+  EXPECT_GT(std::ranges::count_if(tallies, [](const DemandTally& tally) { return tally.delivered > 0; }), 20);
 }
 
 class SlackOracle : public Oracle {};

@@ -17,6 +17,7 @@
 #include "model/link/access_link.hh"
 #include "model/link/antenna.hh"
 #include "model/link/link_end.hh"
+#include "model/placement/whole_chooser.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/timeline/longest_wait.hh"
 #include "model/topology/sight_line.hh"
@@ -104,7 +105,8 @@ class Model {
 
   ReferenceRun run(std::span<const Entry> entries) {
     for (const Entry& entry : entries) send(entry);
-    draw_births();
+    draw_births(Sources{network_.scenario(), demand_}, false);
+    if (!demand_.whole_flows().empty()) draw_births(Sources::whole(network_.scenario(), demand_), true);
     start_users();
     for (const RunTime start : skies_.starts()) events_.push({.time = start, .kind = Event::Kind::kChange});
     while (!events_.empty()) {
@@ -127,16 +129,45 @@ class Model {
     }
     for (uint32_t connection = 0; connection < connections_.all().size(); ++connection)
       users_.close_sender(connection);
-    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies, tallies_};
+    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies, tallies_, flow_ends_};
   }
 
  private:
-  void draw_births() {
-    const Sources sources{network_.scenario(), demand_};
+  // The choice is checked in whole_chooser_test.cc. Null if there is none to make.
+  const WholeFlows* whole_flows_at(RunTime time) {
+    if (demand_.whole_flows().empty()) return nullptr;
+    reference::Links& sky = skies_.known_at(time);
+    const Slot& slot = *sky.at(time).slot;
+    std::shared_ptr<const WholeFlows>& chosen = whole_flows_[{&sky, slot.start}];
+    if (!chosen) {
+      ThreadPool alone{1};
+      chosen = chooser_of_whole_flows(network_, demand_)(slot, alone);
+    }
+    return chosen.get();
+  }
+
+  // Past its last hot bucket, a whole packet of a sampled flow becomes a lump, or else ends.
+  bool is_thinned_out(Event& event, const Slot& slot) {
+    const WholeFlows* const whole = whole_flows_at(event.time);
+    if (whole == nullptr || event.entry != nullptr || !demand_.is_sampled(event.packet.flow) ||
+        !event.packet.is_whole() || own_bytes_of(event) > Packet::kMaxPlainBytes ||
+        !whole->is_past({event.node, slot.column_of[index_of(event.packet.to)], 0}))
+      return false;
+    event.packet.word &= ~Identity::kWhole;
+    const uint64_t draw = mix(to_ns(event.time) * kGoldenStep + index_of(event.node));
+    if (static_cast<double>(draw) < 0x1p64 * network_.scenario().background.sample) return false;
+    ++totals_.synthetic.delivered;
+    totals_.synthetic_hops += event.hops;
+    return true;
+  }
+
+  void draw_births(const Sources& sources, bool are_whole) {
     for (uint32_t number = 0; number < demand_.flows().size(); ++number) {
       const Flow& flow = demand_.flows()[number];
       for (FlowState state = sources.start(number); state.next_birth < sources.stop(flow);
            sources.step(number, state)) {
+        const WholeFlows* const whole = whole_flows_at(state.next_birth);
+        if (are_whole != (whole != nullptr && whole->is_whole[number] != 0)) continue;
         const RunTime epoch_start = network_.epoch_start(network_.epoch_at(state.next_birth));
         if (std::ranges::any_of(network_.scenario().birth_gaps,
                                 [&](BirthGap gap) { return gap.covers(epoch_start); })) {
@@ -144,7 +175,7 @@ class Model {
           continue;
         }
         ++totals_.synthetic.offered;
-        Addressed packet{{state.next_birth, number}, flow.to};
+        Addressed packet{{state.next_birth, number, are_whole ? Identity::kWhole : 0}, flow.to};
         // The choice of gateway is compared with every gateway's path in nearest_gateways_test.cc.
         if (network_.scenario().traffic[flow.entry].gateway_set) {
           packet.to = destination_in(network_, *skies_.known_at(packet.born).at(packet.born).slot, flow);
@@ -268,6 +299,8 @@ class Model {
     totals_.synthetic.delivered += fate == Fate::kDelivered ? 1 : 0;
     totals_.synthetic.queue_full += fate == Fate::kQueueFull ? 1 : 0;
     totals_.synthetic.no_link += fate == Fate::kNoLink ? 1 : 0;
+    if (network_.scenario().record_demands)
+      flow_ends_.push_back({event.packet.flow, fate, event.time - event.packet.born});
     totals_.synthetic_hops += event.hops;
     totals_.synthetic_digest += digest_term(event.packet, fate, event.time);
   }
@@ -290,6 +323,7 @@ class Model {
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
     if (event.takes_fibre || stays_on_ground(event))
       return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
+    if (is_thinned_out(event, slot)) return;
     if (has_no_way(event, slot)) return end(event, Fate::kNoLink, why_no_way(event, slot));
     if (!network_.is_satellite(event.node) || !is_managed(event, event.node, event.time))
       pass_router(event, epoch);
@@ -931,7 +965,7 @@ class Model {
     const Scenario& scenario = network_.scenario();
     const bool is_sampled =
         !event.entry && scenario.traffic[demand_.flow(event.packet.flow).entry].can_be_sampled;
-    return is_sampled ? 1 / scenario.background.sample : 1;
+    return is_sampled && !event.packet.is_whole() ? 1 / scenario.background.sample : 1;
   }
   uint32_t bytes_of(const Event& event) const {
     return static_cast<uint32_t>(own_bytes_of(event) * weight_of(event));
@@ -1226,6 +1260,7 @@ class Model {
   Users users_{network_, demand_, ends_};
   Nanos least_user_delay_ = least_user_delay(network_);
   reference::Skies skies_;
+  std::map<std::pair<const reference::Links*, RunTime>, std::shared_ptr<const WholeFlows>> whole_flows_;
   reference::Links* known_ = &skies_.known_at(RunTime{});
   reference::Links* sky_ = known_;
   Nanos least_cell_delay_ = least_cell_delay(network_);
@@ -1244,6 +1279,7 @@ class Model {
   std::vector<Ending> endings_;
   std::vector<Passage> by_downlinks_, by_antennas_;
   Totals totals_;
+  std::vector<FlowEnd> flow_ends_;
   PeriodTallies tallies_;
 };
 

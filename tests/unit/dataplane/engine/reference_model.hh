@@ -20,6 +20,12 @@ struct Passage {
 // By the start of a period, and the ends of a bucket.
 using PeriodTallies = std::map<std::tuple<RunTime, NodeId, NodeId>, LinkTally>;
 
+struct FlowEnd {
+  uint32_t flow = 0;
+  Fate fate{};
+  Nanos delay{0};
+};
+
 struct ReferenceRun {
   Totals totals;                // Of synthetic packets.
   std::vector<Ending> endings;  // Of real ones: fate, detail, node, due, hops, jitter and bucket_to.
@@ -27,6 +33,7 @@ struct ReferenceRun {
   std::vector<Passage> by_downlinks, by_antennas;
   std::vector<UserTally> users;  // For each traffic entry.
   PeriodTallies tallies;
+  std::vector<FlowEnd> flow_ends;  // Of each synthetic packet, with record.demands.
 };
 
 // What stands for a router's ICMP message about a packet whose TTL has ended.

@@ -40,7 +40,7 @@ class ScriptedEdge final : public EdgePort, public Task {
 
   bool is_called(RunTime now) const noexcept override { return last_turn() < now; }
   RunTime turn(RunTime now) override {
-    const RunTime entered = now + std::chrono::milliseconds{2};
+    const RunTime entered = entered_ = std::min(now + std::chrono::milliseconds{2}, entered_ + longest_step);
     for (; !entries_.empty() && entries_.front().sent < entered; entries_.pop_front())
       links_->enter(accounts_.admit(engine_.real_pool(), entries_.front()));
     for (RealHandle& arrived : links_->advance(entered)) {
@@ -52,7 +52,11 @@ class ScriptedEdge final : public EdgePort, public Task {
 
   FateCounts counts() const { return accounts_.totals().real; }
 
+  // With a short one, the engine always waits for it.
+  Nanos longest_step = std::chrono::hours{1};
+
  private:
+  RunTime entered_{};
   Engine& engine_;
   Accounts accounts_;
   std::deque<Entry> entries_;
@@ -60,10 +64,12 @@ class ScriptedEdge final : public EdgePort, public Task {
 };
 
 // Runs offline until every packet has ended. The entries must all be sent within the scenario's duration.
-inline Totals run_with_entries(TestCluster& cluster, const Network& network, std::span<const Entry> entries) {
+inline Totals run_with_entries(TestCluster& cluster, const Network& network, std::span<const Entry> entries,
+                               std::optional<Nanos> longest_step = {}) {
   std::deque<ScriptedEdge> edges;
   for (unsigned host = 0; host < cluster.placement.hosts; ++host)
     edges.emplace_back(cluster, network, static_cast<HostId>(host), entries);
+  for (ScriptedEdge& edge : edges) edge.longest_step = longest_step.value_or(edge.longest_step);
   for (unsigned host = 0; host < cluster.placement.hosts; ++host)
     cluster.engines[host].start(&edges[host], {&edges[host]});
   // Endings are counted before entries, so that a packet and its answer cannot both be missed.

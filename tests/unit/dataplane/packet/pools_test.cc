@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <optional>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -104,6 +106,32 @@ TEST(RealPool, RunsOutAndRecovers) {
   EXPECT_EQ(pool.take()->hops, 0);
   pool.from_number(second).reset();
   EXPECT_EQ(pool.in_use(), 0U);
+}
+
+TEST(FreeStack, GivesEachNumberOnceAndTouchesNoMoreThanAreInUse) {
+  constexpr uint32_t kCapacity = 100;
+  std::mt19937 random{1};
+  FreeStack stack{kCapacity};
+  std::vector<uint32_t> held;
+  size_t most_held = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    std::vector<uint32_t> numbers(1 + random() % FreeStack::kBundle);
+    if (random() % 2 == 0 && numbers.size() <= held.size()) {
+      std::ranges::shuffle(held, random);
+      stack.give(std::span{held}.last(numbers.size()));
+      held.resize(held.size() - numbers.size());
+      continue;
+    }
+    const size_t taken = stack.take(numbers);
+    ASSERT_EQ(taken, std::min(numbers.size(), kCapacity - held.size()));
+    most_held = std::max(most_held, held.size() + taken);
+    for (const uint32_t number : std::span{numbers}.first(taken)) {
+      ASSERT_LT(number, most_held);
+      ASSERT_EQ(std::ranges::count(held, number), 0);
+      held.push_back(number);
+    }
+  }
+  EXPECT_EQ(most_held, kCapacity);
 }
 
 TEST(RealQueue, KeepsEachPostersOrderWhileBuffersAreReused) {

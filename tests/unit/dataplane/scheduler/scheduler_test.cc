@@ -26,9 +26,9 @@ class OneThread final : RunClock, Groundwork {
   }
   void give_task_no_work() { task_.has_work = false; }
 
-  // As if that thread had given it a turn at time 0.
-  void give_task_to(unsigned thread) {
-    task_.try_turn(RunTime{}, thread);
+  // As if that thread had given it a turn that began then.
+  void give_task_to(unsigned thread, RunTime began = {}) {
+    task_.try_turn(began, thread);
     task_.first_turn = kNever;
   }
   void give_slab_to(unsigned thread) { slab_.give_to(thread); }
@@ -101,6 +101,14 @@ TEST(SchedulerThread, OneOfTheCrewLeavesAnothersTaskToItForAWhile) {
   EXPECT_LT(taken, RunTime{kLeftToOwner});
 }
 
+// A receiver is called as soon as a long turn has ended, and every idle thread would then take it.
+TEST(SchedulerThread, ALongTurnOfAnothersTaskIsNoWait) {
+  OneThread idle{1, 2};
+  idle.tasks_done.wanted = 2;
+  idle.give_task_to(1, RunTime{-1ms});
+  EXPECT_GE(idle.run(2), RunTime{kLeftToIdle});
+}
+
 TEST(SchedulerThread, OneThatStandsByTakesOnlyATaskThatWasLeftWaiting) {
   OneThread spare{1, 2};
   spare.give_task_to(1);
@@ -141,6 +149,7 @@ class CrewUnderLoad {
     return count;
   }
   Nanos nap() const { return crew_.nap(); }
+  void run_short_of_lead() { done_.is_short_of_lead = true; }
   const TaskCrew* operator->() const { return &crew_; }
 
  private:
@@ -175,8 +184,12 @@ TEST(TaskCrew, SpareThreadsSleepUntilTheirWorkComes) {
 }
 
 TEST(TaskCrew, AFrontsEdgeBorrowsTheLastWorkersCoresOnlyWhileItNeedsThem) {
-  const ThreadPlan host{
-      .workers = 5, .io_threads = 2, .lent_cores = 2, .own_cores = {9, 8, 7, 6, 5, 4, 3}, .nap = 0ns};
+  const ThreadPlan host{.workers = 5,
+                        .io_threads = 2,
+                        .lent_cores = 2,
+                        .own_cores = {9, 8, 7, 6, 5, 4, 3},
+                        .keeps_time = true,
+                        .nap = 0ns};
   EXPECT_EQ(host.of_background().own_cores, (Cores{9, 8, 7, 6, 5}));
   EXPECT_EQ(host.of_front().own_cores, (Cores{4, 3, 5, 6}));
 
@@ -191,6 +204,58 @@ TEST(TaskCrew, AFrontsEdgeBorrowsTheLastWorkersCoresOnlyWhileItNeedsThem) {
   EXPECT_EQ(crew->borrowed_cores(), 2);
   crew.after(10s, 0.1);
   EXPECT_EQ(crew->borrowed_cores(), 0);
+}
+
+TEST(TaskCrew, ABusyFrontBorrowsCoresForItsWindowsAndFewerOnceTheLeadIsShort) {
+  const ThreadPlan host{.workers = 5,
+                        .io_threads = 2,
+                        .lent_cores = 3,
+                        .own_cores = {9, 8, 7, 6, 5, 4, 3},
+                        .keeps_time = true,
+                        .nap = 0ns};
+  CrewUnderLoad crew{host.of_front()};
+  crew.after(1s, 0.3, 0.3);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
+  EXPECT_EQ(crew.after(1s, 0.3, 0.6), 1);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+  EXPECT_FALSE(crew->has(2) || crew->stands_by(2));
+
+  crew.run_short_of_lead();
+  crew.after(100ms, 0.3, 0.6);
+  EXPECT_EQ(crew->borrowed_cores(), 0);
+  crew.after(1s, 0.3, 0.9);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 2, 0.9), 1);
+  // However busy the edge is, the windows keep their share.
+  EXPECT_EQ(crew.after(1s, 4, 2), 3);
+  EXPECT_EQ(crew.awake(), 5);
+  EXPECT_EQ(crew->borrowed_cores(), 3);
+}
+
+TEST(TaskCrew, AFrontWithNoCoreForTheEdgeTakesNoneUntilItIsNeeded) {
+  const ThreadPlan host{.workers = 3,
+                        .io_threads = 1,
+                        .lent_cores = 1,
+                        .own_cores = {4, 3, 2, 1},
+                        .keeps_time = true,
+                        .nap = 0ns};
+  CrewUnderLoad crew{host.of_front()};
+  EXPECT_TRUE(crew->is_off_duty(1));
+  EXPECT_EQ(crew.after(1s, 0.6), 1);
+  EXPECT_EQ(crew->borrowed_cores(), 1);
+}
+
+TEST(ThreadPlan, TheBuildersCoreGoesToTheBackgroundsFirstThread) {
+  const ThreadPlan host{.workers = 2,
+                        .io_threads = 2,
+                        .uses_builders_core = true,
+                        .own_cores = {4, 3, 2, 1},
+                        .keeps_time = true,
+                        .other_cores = {0}};
+  EXPECT_EQ(host.of_background().own_cores, (Cores{0, 4, 3}));
+  EXPECT_EQ(host.of_background().threads(), 3);
+  EXPECT_EQ(host.of_front().own_cores, (Cores{2, 1}));
+  EXPECT_FALSE(host.of_front().gives_way(0));
 }
 
 TEST(TaskCrew, ThreadsThatMayPollDoSoOnlyWhileTasksKeepThemBusy) {
@@ -258,6 +323,23 @@ Network with_endpoints(unsigned endpoints, const std::vector<std::string>& setti
   for (unsigned made = 0; made < endpoints; ++made)
     toml += "\n[[endpoints]]\nlat = 40\nlon = 0\nname = 'home" + std::to_string(made) + "'";
   return Network{scenario_from_toml(toml, {settings})};
+}
+
+TEST(ThreadPlan, AFrontThatOtherMachinesFeedLeavesCoresToItsBuilderAndToApplications) {
+  const Network network = with_endpoints(40, {"background.lead=2s"});
+  const ThreadPlan plan =
+      plan_threads(network, Demand{network}, {.hosts = 8},
+                   {.workers = 2, .free_cores = 8, .has_network = true, .has_only_front = true});
+  EXPECT_EQ(plan.threads(), 5U);
+  EXPECT_EQ(plan.of_front().threads(), 3U);
+
+  const ThreadPlan pinned =
+      plan_threads(network, Demand{network}, {.hosts = 8},
+                   {.cores = parse_cores("1-16"), .workers = 2, .has_network = true, .has_only_front = true});
+  EXPECT_FALSE(pinned.kept_cores.empty());
+  EXPECT_TRUE(std::ranges::includes(pinned.other_cores, pinned.kept_cores));
+  EXPECT_TRUE(pinned.of_front().hurries);
+  EXPECT_FALSE(pinned.of_background().hurries);
 }
 
 TEST(ThreadPlan, LeavesTheNetworkTwiceWhatItTookUpToAQuarterOfTheCores) {

@@ -158,6 +158,34 @@ TEST_F(Balancing, TakesAllOfflineFromAHostThatLosesCoresWhileTheOthersWait) {
   EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.3}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}), speeds({1, 1, 0}));
 }
 
+TEST_F(Balancing, KnowsSpeedsForTheFirstCutBeforeItHasAdvice) {
+  go_offline();
+  const Spell uneven{.busy = {0.4, 0.8, 0.5}};
+  EXPECT_FALSE(pass(1, uneven));
+  EXPECT_THAT(balancer.first_speeds(working), testing::IsEmpty());
+  EXPECT_FALSE(pass(1, uneven));
+  const Shares found = balancer.first_speeds(working);
+  ASSERT_EQ(found.size(), 3U);
+  EXPECT_NEAR(found[1] / found[0], 0.5, 1e-6);
+  EXPECT_NEAR(found[2] / found[0], 0.8, 1e-6);
+  EXPECT_TRUE(pass(5, uneven));
+  EXPECT_THAT(balancer.first_speeds(working), testing::IsEmpty());
+}
+
+TEST_F(Balancing, GoesBySpeedAloneWithSlackWhenAHostLosesCores) {
+  go_offline();
+  balancer = Balancer{{1, 1, 1}, {.offline = true, .has_slack = true}};
+  EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.4}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}),
+              speeds({1, 1, 0.75}));
+}
+
+TEST_F(Balancing, TakesAllWithSlackFromAHostThatIsFarSlowerForLosingCores) {
+  go_offline();
+  balancer = Balancer{{1, 1, 1}, {.offline = true, .has_slack = true}};
+  EXPECT_THAT(pass(7, {.busy = {0.15, 0.15, 0.6}, .stolen = {0.02, 0.05, 4}, .pace = 0.2}),
+              speeds({1, 1, 0}));
+}
+
 TEST_F(Balancing, KeepsAHostThatLosesLittleThoughAnotherMustGo) {
   go_offline();
   EXPECT_THAT(

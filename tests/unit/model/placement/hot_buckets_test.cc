@@ -32,11 +32,14 @@ class HotRing {
       pairs.push_back({{node(network_, from), node(network_, to)}, mbps * 1e6F});
     builder_.build_next(epoch_);
     last = chooser_.choose(epoch_, pairs);
-    Links hot;
+    return marked(last->links);
+  }
+  Links marked(const std::vector<uint8_t>& by_link) const {
+    Links found;
     for (uint32_t from = 0; from < 23; ++from) {
-      if (last->links[link_from(from)] != 0) hot.push_back(from);
+      if (by_link[link_from(from)] != 0) found.push_back(from);
     }
-    return hot;
+    return found;
   }
   uint32_t link_from(uint32_t from) const { return epoch_.slot->find_link(NodeId{from}, NodeId{from + 1}); }
 
@@ -94,6 +97,14 @@ TEST(HotBuckets, CountTheMostThatAPairHasSent) {
   EXPECT_THAT(ring.next({{"e0", "e7", 6}, {"e0", "e7", 1}}), ElementsAre(4, 6));
 }
 
+TEST(HotBuckets, AreApproachedOverTheColdLinksOfAPairBeforeAFullOne) {
+  HotRing ring{load(0, 7, 10) + load(2, 3, 90) + load(4, 5, 90)};
+  EXPECT_THAT(ring.next({{"e0", "e2"}, {"e5", "e7"}}), ElementsAre(2, 4));
+  EXPECT_THAT(ring.marked(ring.last->approaches), IsEmpty());
+  ring.next({{"e1", "e7"}});
+  EXPECT_THAT(ring.marked(ring.last->approaches), ElementsAre(1, 3));
+}
+
 TEST(HotBuckets, CountEachListedSendersLinkOnce) {
   const auto hot_with = [](std::string_view pairs, const std::vector<HotRing::Seen>& seen = {}) {
     return HotRing(fmt::format("background.pairs = [{}]", pairs) + load(2, 3, 65)).next(seen);
@@ -103,6 +114,30 @@ TEST(HotBuckets, CountEachListedSendersLinkOnce) {
   EXPECT_THAT(hot_with(R"(["e0", "e4"], ["e1", "e5"])"), ElementsAre(2));
   EXPECT_THAT(hot_with(R"(["e0", "e4"])", {{"e0", "e4", 10}}), IsEmpty());
   EXPECT_THAT(hot_with(R"(["e0", "e4"])", {{"e0", "e4", 20}}), ElementsAre(2));
+}
+
+TEST(HotBuckets, CountOneNamedPairAtItsLinksRateUntilItHasBeenMeasured) {
+  const std::string apps = R"(apps = [{on = "e0", command = "ping e4"}, {on = "e1", command = "ping e4"}])";
+  HotRing ring{apps + load(1, 2, 65) + load(2, 3, 75)};
+  for (int epoch = 0; epoch < 40; ++epoch) EXPECT_THAT(ring.next(), ElementsAre(2));
+  ring.next({{"e0", "e4", 1}, {"e4", "e1", 1}});
+  for (int epoch = 0; epoch < 30; ++epoch) EXPECT_THAT(ring.next(), ElementsAre(2));
+  for (int epoch = 0; epoch < 3; ++epoch) ring.next();
+  EXPECT_THAT(ring.next(), IsEmpty());
+}
+
+TEST(HotBuckets, AreFollowedOnAPathUnlessAHeavyPairChangesTheirBackground) {
+  const auto followed_with = [](float mbps) {
+    HotRing ring{load(0, 3, 20) + load(0, 1, 65)};
+    ring.next({{"e0", "e4", mbps}});
+    std::vector<uint8_t> by_link(ring.last->links.size());
+    for (const uint32_t bucket : ring.last->followed) {
+      if (bucket >= 24) by_link[bucket - 24] = 1;
+    }
+    return ring.marked(by_link);
+  };
+  EXPECT_THAT(followed_with(5), ElementsAre(1, 2, 3));
+  EXPECT_THAT(followed_with(20), ElementsAre(3));
 }
 
 TEST(HotBuckets, IncludeAShortQueueAndAManagedOne) {
@@ -136,11 +171,11 @@ TEST(HotBuckets, FollowTrafficAndRatesAndStayHotUntilTheyHaveDrained) {
     EXPECT_EQ(ring.next(), hot);
 }
 
-TEST(HotBuckets, OffTheListedPathsAreOnlyThoseBetweenTwoOthers) {
+TEST(HotBuckets, OffTheListedPathsAreOnlyThoseWhoseLoadThePairsChange) {
   const std::string pairs = R"(background.pairs = [["e1", "e2"], ["e5", "e6"]])";
-  EXPECT_THAT(HotRing(pairs + load(0, 7, 90)).next(), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(HotRing(pairs + load(0, 7, 90)).next(), ElementsAre(1, 2, 3, 4, 5, 6));
   EXPECT_THAT(HotRing(pairs + load(1, 4, 90) + load(3, 6, 90)).next(), ElementsAre(1, 2, 3, 4, 5));
-  EXPECT_THAT(HotRing(pairs + load(1, 3, 90) + load(3, 6, 90)).next(), ElementsAre(1, 5));
+  EXPECT_THAT(HotRing(pairs + load(1, 3, 90) + load(3, 6, 90)).next(), ElementsAre(1, 2, 5));
 }
 
 // In packets of 64 B, each 1,000 Mbit/s takes 2 M hops a second at each link that it fills.

@@ -95,11 +95,10 @@ TEST(Recutter, FollowsTheLoadAndTheHostsSpeeds) {
   EXPECT_THAT(crowds.outcome_at(later, cutter.recut(third, alike)).loads, are_near(alike));
 }
 
-TEST(CutByTraffic, IsMadeForTheWholeRunIfRealPacketsCouldMeetAMove) {
+TEST(CutByTraffic, IsMadeForTheFirstSlotsWithALeadToo) {
   const Crowds ahead{R"(background = {slack = "20 ms", lead = "1 s"}
                         time = {dilation = 10})"};
-  EXPECT_FALSE(may_be_cut_again(ahead.network.scenario().background));
-  EXPECT_EQ(ahead.placement.surveyed, slots_to_survey(ahead.network, ahead.demand));
+  EXPECT_THAT(ahead.placement.surveyed, testing::ElementsAre(0));
   EXPECT_THAT(Crowds{kSlack}.placement.surveyed, testing::ElementsAre(0));
 }
 

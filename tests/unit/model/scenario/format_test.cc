@@ -70,7 +70,7 @@ TEST(Format6, KeepsAnEndpointsFqCodelAndSaysSo) {
         load_with_shell("format = " + std::to_string(format) +
                         "\nendpoints = [{ name = 'a', lat = 0, lon = 0, discipline = 'fq_codel' }]");
     EXPECT_EQ(scenario.endpoints[0].settings.down.management.spares_short_flows, format == 6);
-    EXPECT_EQ(testing::Value(scenario.warnings, Contains(HasSubstr("set format = 11"))), format == 6);
+    EXPECT_EQ(testing::Value(scenario.warnings, Contains(HasSubstr("set format = 12"))), format == 6);
   }
 }
 

@@ -174,8 +174,8 @@ TEST(HeldTimes, AnEarlierFormatKeepsItsMeaningAndWarns) {
   EXPECT_EQ(stored.time.epoch, 100ms);
   EXPECT_THAT(spans_of(stored), ElementsAre(Pair(3010ms, 3050ms)));
   EXPECT_FALSE(stored.events.at(0).ends_exactly);
-  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 11 to keep them"),
-                                           HasSubstr("set format = 11 to lose them at its link")));
+  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 12 to keep them"),
+                                           HasSubstr("set format = 12 to lose them at its link")));
   EXPECT_THAT(timed_world("format = 5\n" + one_event("node = 'a'\nloss = 1", 3000, 3500)).scenario.warnings,
               IsEmpty());
 }

@@ -77,7 +77,7 @@ TEST(Misreading, KmlValuesAreWholeAndMayHaveANamespace) {
   InputFile file{"f", text}, stored{"f", text, waivers_of(3)};
   EXPECT_EQ(parse_gateways(file).at(0).gateway.name, "Gate A & B");
   EXPECT_EQ(parse_gateways(stored).at(0).gateway.name, "Gate");
-  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11")));
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 12")));
 }
 
 TEST(Misreading, AWeightWithinAnObjectMustBeChosenOrDeclined) {
@@ -108,7 +108,7 @@ TEST(Misreading, AFixThatIsRepeatedIsNoStop) {
   EXPECT_EQ(track[1].place.lat_deg, 48.02);
   const Scenario stored = scenario_with(kHeldTrack, text, {.sets = {"format=3"}});
   EXPECT_EQ(stored.endpoints[0].track.size(), 4U);
-  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11")));
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 12")));
 }
 
 TEST(Misreading, ATableThatIsSetLiesOverThePresetsAsOneInTheFileDoes) {

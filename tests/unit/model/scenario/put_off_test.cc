@@ -148,7 +148,7 @@ TEST(PutOff, InFormat6AChangeToAGroupWaitsForItsWholeQueuesAndTimesNoneAgain) {
         .scenario;
   };
   EXPECT_GT(lifted("", 6).events.back().at, RunTime{15s});
-  EXPECT_THAT(lifted("", 6).warnings, testing::Contains(HasSubstr("set format = 11")));
+  EXPECT_THAT(lifted("", 6).warnings, testing::Contains(HasSubstr("set format = 12")));
   EXPECT_EQ(lifted("", 7).events.back().at, RunTime{2400ms});
   EXPECT_THAT(lifted("", 7).warnings, testing::Not(testing::Contains(HasSubstr("set format"))));
   // It would also apply a lost host's outage to packets that were timed before that was known.

@@ -149,7 +149,7 @@ TEST(RecordedTrace, AnEmptyColumnHidesNoOther) {
   const Scenario stored = as_stored(kHeldTrace, "time_s,rate_mbps,up_mbps,delay_ms,rtt_ms\n0,10,,,40\n");
   EXPECT_TRUE(stored.endpoints[0].up_trace.rate_bps.empty());
   EXPECT_TRUE(stored.endpoints[0].up_trace.delay_ns.empty());
-  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11")));
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 12")));
 }
 
 TEST(RecordedTrace, AColumnThatLosesToAnotherIsNamed) {
@@ -234,7 +234,7 @@ TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
       EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("set trace_holes"));
       if (percent > 25) {
         EXPECT_THAT(scenario_with(keys, text, {{"format=8"}}).warnings,
-                    Contains(HasSubstr("set format = 11")));
+                    Contains(HasSubstr("set format = 12")));
       }
     }
   }
@@ -413,7 +413,7 @@ TEST(RecordedTrack, AnAltitudeIsTakenFromWhereThereIsOne) {
     EXPECT_THAT(endpoint_with(kHeldTrack, text).track, Each(Field(&Waypoint::altitude_m, 900))) << text;
     const Scenario stored = as_stored(kHeldTrack, text);
     EXPECT_EQ(stored.endpoints[0].track[0].altitude_m, 0) << text;
-    EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 11"))) << text;
+    EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 12"))) << text;
   }
 }
 
@@ -517,7 +517,7 @@ TEST(RecordedTrack, APointHasOnlyItsOwnTimeAndPlace) {
   }
   const Scenario stored = as_stored(kTracked, "<kml>" + mark(camera, first) + mark("", last) + "</kml>");
   EXPECT_EQ(stored.endpoints[0].track[1].time, 11min);
-  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 11")));
+  EXPECT_THAT(stored.warnings, ElementsAre(HasSubstr("set format = 12")));
 }
 
 // The track "k" lasts 100 s from 10:00:00. The trace "r" changes 50 s after it starts, at `trace_start`.

@@ -105,7 +105,7 @@ TEST(PingLog, OneSpikeShowsThatTimesAreOfArrivalWithoutNumbersToo) {
   EXPECT_NEAR(link.delay_ns.at(RunTime{7105ms}).value, 120e6, 1e6);
   EXPECT_TRUE(link.loss.empty());
   EXPECT_THAT(scenario_with(kOutages, arrived, {{"format=10"}}).warnings,
-              Contains(HasSubstr("set format = 11")));
+              Contains(HasSubstr("set format = 12")));
 }
 
 std::string replies(std::initializer_list<std::pair<double, int>> times_and_numbers) {

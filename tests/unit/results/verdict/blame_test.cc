@@ -137,6 +137,31 @@ TEST(Blame, RealPacketsThatWereLateWhereHopsWereNotNameWhatTheyWaitedFor) {
   EXPECT_EQ(blame_of_edge(6, 4, {}, 20).cause, Cause::kLinkState);
 }
 
+// As on two cores, where the threads always wait for applications, and a few stolen milliseconds matter.
+TEST(Blame, ThreadsLongAbsencesTellTheHypervisorFromApplications) {
+  const auto causes = [](Nanos stolen, Nanos queued) {
+    Waits waits{
+        .crowded = 90ms, .stolen_from_threads = stolen, .absent = 20ms, .queued = queued, .threads = 1};
+    const Cause at_the_edge = blame_of_edge(4, 2, waits).cause;
+    waits.for_workers = 16ms;
+    return std::array{at_the_edge, blame_of({waits}).cause};
+  };
+  EXPECT_THAT(causes(30ms, 2ms), testing::Each(Cause::kHypervisor));
+  EXPECT_THAT(causes(30ms, 15ms), testing::Each(Cause::kApplications));
+  EXPECT_THAT(causes(0ms, 2ms), testing::Each(Cause::kStalls));
+  const Waits burst{
+      .for_workers = 16ms, .self_made = 16ms, .stolen_from_threads = 10ms, .absent = 10ms, .threads = 1};
+  EXPECT_NE(blame_of({burst}).cause, Cause::kHypervisor);
+}
+
+TEST(Blame, EndpointsCoresAreTakenToLoseAsMuchAsTheThreadsCores) {
+  const auto cause_with = [](uint32_t threads) {
+    return blame_of_edge(6, 4, {.stolen_from_threads = 800ms, .absent = 800ms, .threads = threads}).cause;
+  };
+  EXPECT_EQ(cause_with(5), Cause::kHypervisor);
+  EXPECT_EQ(cause_with(6), Cause::kApplications);
+}
+
 TEST(Blame, AdvisesASampleOnlyIfOneIsAllowedThatWouldDo) {
   const auto advice = [](double sample, double least) {
     FakeRun run(1,

@@ -27,6 +27,16 @@ TEST(HostPool, TwoBrokenGroupsMakeOneAndAHostThatReturnsMakesAnother) {
   EXPECT_EQ(pool.muster(1, all_but({})), (Hosts{0, 3}));
 }
 
+TEST(HostPool, HostsThatJoinMakeFurtherGroups) {
+  HostPool pool(3, 3, {2, 2});
+  EXPECT_EQ(pool.grow_to(3), 1);
+  EXPECT_EQ(pool.grow_to(4), 2);
+  EXPECT_EQ(pool.muster(1, all_but({})), (Hosts{2, 3}));
+  EXPECT_EQ(pool.muster(0, all_but({})), (Hosts{0, 1}));
+  EXPECT_EQ(pool.grow_to(8), 3);
+  EXPECT_EQ(pool.muster(2, all_but({4})), (Hosts{5, 6}));
+}
+
 TEST(HostPool, UnderAnyFaultsGroupsAreApartLargeEnoughAndAsManyAsCanBe) {
   constexpr size_t kHosts = 8;
   for (unsigned seed = 0; seed < 200; ++seed) {

@@ -837,5 +837,20 @@ TEST(Comparison, ARunThatCarriedNothingHasNoThroughputButNoDelayOfZero) {
   EXPECT_THAT(pair.at(1).arms.at(1).differences, ElementsAre(-5));
 }
 
+TEST(Comparison, AnArmThatLacksAnEndpointHasNoThroughputForItsPairs) {
+  MeasurePool pool;
+  const RunFigures busy{.values =
+                            pool.share({{{"a → b", Measure::Kind::kThroughput, kThroughputName, ""}, 8}})};
+  const RunFigures silent;
+  const std::vector<Arm> arms{{.runs = {{1, &silent}}, .absent_endpoints = {"a"}},
+                              {.runs = {{1, &silent}}, .absent_endpoints = {"b"}},
+                              {.runs = {{1, &silent}}, .absent_endpoints = {"c"}},
+                              {.runs = {{1, &busy}}}};
+  const ComparedMeasure throughput = compare_arms(arms).at(0).at(0);
+  EXPECT_THAT(throughput.arms, ElementsAre(testing::Key(2), testing::Key(3)));
+  EXPECT_THAT(throughput.arms.at(2).values, ElementsAre(0));
+  EXPECT_THAT(throughput.arms.at(3).differences, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace skein

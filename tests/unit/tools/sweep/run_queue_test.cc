@@ -75,6 +75,19 @@ TEST(RunQueue, RunsThatFailEverywhereAreGivenUpAndCostNoOther) {
   }
 }
 
+TEST(RunQueue, LostHostsUseUpNoTriesButHaveALimit) {
+  RunQueue queue({0}, 1);
+  const auto is_tried_again = [&](RunQueue::Failure failure) {
+    return queue.take(0, {}) == 0U && queue.fail(0, 0, failure, {});
+  };
+  for (int loss = 1; loss < RunQueue::kLosses; ++loss)
+    ASSERT_TRUE(is_tried_again(RunQueue::Failure::kHostLost));
+  for (int failure = 1; failure < RunQueue::kTries; ++failure)
+    ASSERT_TRUE(is_tried_again(RunQueue::Failure::kInRun));
+  EXPECT_FALSE(is_tried_again(RunQueue::Failure::kHostLost));
+  EXPECT_TRUE(queue.is_over({}));
+}
+
 TEST(RunQueue, WhenNothingWorksItDoesNotWait) {
   const Played played = play(10, 2, [](size_t, size_t, Nanos) { return Try::kFails; });
   EXPECT_EQ(played.tries.at(9), RunQueue::kTries);
@@ -108,6 +121,21 @@ TEST(RunQueue, ItWaitsForHostsThatAreRepairingHoweverLongThatTakes) {
   }
   EXPECT_FALSE(queue.is_over(now));
   EXPECT_TRUE(queue.is_over(now + RunQueue::kLongestAbsence));
+}
+
+// As while a resumed sweep waits for a run that is still going.
+TEST(RunQueue, ItWaitsForAGroupThatGoesBeforeItsRunIsTried) {
+  RunQueue queue({0}, 1);
+  RunQueue::Moment now{};
+  for (int outage = 0; outage < 2; ++outage) {
+    ASSERT_EQ(queue.take(0, now), 0U);
+    queue.count_hosts(0, 2);
+    now += 1h;
+    EXPECT_TRUE(queue.find_absent(0, 0, now));
+    EXPECT_TRUE(queue.is_over(now + RunQueue::kLongestAbsence));
+    now += RunQueue::kLongestAbsence - 1s;
+    ASSERT_FALSE(queue.is_over(now));
+  }
 }
 
 TEST(RunQueue, ItWaitsOutAnOutageOfSomeOfAGroupButNoMore) {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+#include "model/scenario/app_image.hh"
+
+namespace skein {
+
+// For Overrides::digest_of_image. It and its copies read each of that scenario's images once, on one thread.
+DigestOfImage digests_of_images(const std::filesystem::path& scenario);
+
+}  // namespace skein
