@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(skein VERSION 0.6.0 LANGUAGES CXX)
+project(skein VERSION 0.6.1 LANGUAGES CXX)
 
 include(cmake/settings.cmake)
 include(cmake/libraries.cmake)

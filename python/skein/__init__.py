@@ -7,7 +7,7 @@ from .result import Result
 from .running import Run, check, run, start
 from .sweeps import Sweep, sweep
 
-__version__ = "0.6.0"
+__version__ = "0.6.1"
 __all__ = [
     "Answer",
     "ApiError",

@@ -17,6 +17,7 @@ def test_a_version_stands_for_one_model(skein):
         "0.5.0": "9a4f9dac29fa675d",
         "0.5.1": "9a4f9dac29fa675d",
         "0.6.0": "9a4f9dac29fa675d",
+        "0.6.1": "9a4f9dac29fa675d",
     }
     settings = {
         "duration": "2 s",
