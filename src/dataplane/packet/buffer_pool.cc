@@ -35,4 +35,13 @@ void BufferCache::spill() {
   pool_.returned_count_ += kBatch;
 }
 
+void BufferCache::give_back_with_spills(std::span<Packet> packets) {
+  while (!packets.empty()) {
+    const std::span<Packet> some = packets.first(std::min<size_t>(packets.size(), kBatch));
+    if (count_ + some.size() > 2 * kBatch) spill();
+    give_back(some);
+    packets = packets.subspan(some.size());
+  }
+}
+
 }  // namespace skein

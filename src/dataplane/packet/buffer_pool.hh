@@ -77,10 +77,9 @@ class BufferCache {
     free_[kLookAhead + count_++] = packet.buffer();
   }
 
-  // Requires at most kBatch.
   void give_back(std::span<Packet> packets) {
     if (count_ + packets.size() > 2 * kBatch) [[unlikely]]
-      spill();
+      return give_back_with_spills(packets);
     uint32_t* top = &free_[kLookAhead + count_];
     count_ += static_cast<uint32_t>(packets.size());
     for (const Packet& packet : packets) {
@@ -99,6 +98,7 @@ class BufferCache {
 
   bool refill();
   void spill();
+  void give_back_with_spills(std::span<Packet> packets);
 
   BufferPool& pool_;
   std::vector<uint32_t> free_;  // A stack above kLookAhead entries of padding.

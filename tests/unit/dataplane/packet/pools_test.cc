@@ -52,6 +52,19 @@ TEST(Packet, KeepsEachFieldApartAtItsLimits) {
   }
 }
 
+TEST(BufferPool, TakesAnyNumberOfBuffersBackAtOnce) {
+  constexpr uint32_t kCapacity = 5 * BufferCache::kBatch + 17;
+  BufferPool pool{0, kCapacity};
+  BufferCache cache{pool};
+  std::vector<Packet> packets;
+  while (const auto buffer = take(cache, {})) packets.push_back(Packet{*buffer, {}, 0, {}});
+  cache.give_back(packets);
+  EXPECT_EQ(cache.held(), 0U);
+  std::set<uint32_t> taken;
+  while (const auto buffer = take(cache, {})) ASSERT_TRUE(taken.insert(*buffer).second);
+  EXPECT_EQ(taken.size(), kCapacity);
+}
+
 TEST(BufferPool, GivesEachBufferToOneOwnerAndTakesThemBackFromAnyCache) {
   constexpr uint32_t kCapacity = 5 * BufferCache::kBatch + 17;
   BufferPool pool{0, kCapacity};
