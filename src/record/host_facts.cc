@@ -84,8 +84,12 @@ void absorb_move(std::vector<Move>& moves, const Move& move) {
 }
 
 void absorb_waits(HostFacts& facts, const Waits& second) {
+  // A host that is catching up is busy throughout, but is soon done with its second.
+  const bool is_full = facts.format < 10 ? second.is_full()
+                                         : second.busiest_load * to_seconds(second.span) >=
+                                               Waits::kFullLoad * to_seconds(second.time - facts.waits.time);
   facts.waits += second;
-  if (second.is_full()) facts.full.add(second.time - Nanos{1});
+  if (is_full) facts.full.add(second.time - Nanos{1});
   if (second.behind > Nanos{0}) facts.late_waits += second.while_behind();
 }
 

@@ -52,7 +52,7 @@ struct HostFacts {
   Seconds late_answers;
   Waits waits;       // Summed over the run.
   Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
-  Seconds full;      // In which its busiest thread was full.
+  Seconds full;      // That needed nearly a second of work from its busiest thread.
   std::vector<Move> moves;  // At each multiple of kManyMoves, only every satellite's last stays.
   std::vector<Takeover> takeovers;
   std::vector<TakenDown> taken_down;

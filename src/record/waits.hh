@@ -23,7 +23,8 @@ struct Waits {
   std::array<Nanos, kMaxHosts> for_peer{};
 
   Nanos behind{0};  // How long it was more than kLateAfter behind the clock.
-  // The share of `span` for which the scheduler's threads had work.
+  // The share of `span` for which the scheduler's threads ran with work in hand. A wait for a core is no
+  // load.
   double busiest_load = 0, mean_load = 0;
   double task_load = 0;  // Of `mean_load`, what went on tasks: frames, and the edge.
   Nanos stolen{0};       // By the hypervisor, summed over the host's cores. The engine leaves it 0.

@@ -4,6 +4,7 @@ import os
 import time
 
 import pytest
+from support.cores import MACHINE
 from support.program import LATE
 from support.scenario import background_load, endpoint, scenario
 
@@ -63,19 +64,31 @@ def test_a_paused_host_with_only_satellites_is_named(skein, local_cluster):
         assert sum(row["peers_ns"] for row in result.table("waits") if row["host"] == name) > 2e9
 
 
+@pytest.mark.alone(cores=1)
 def test_applications_that_crowd_the_engine_out_are_named(skein):
-    skein.prefix = [*skein.prefix, "taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
     spinners = [{"on": "london", "name": f"spin{n}", "command": "while :; do :; done"} for n in range(40)]
     run = skein.start_run(scenario(duration="3 s", apps=spinners, **background_load(2000)), "--scale", 20)
     assert run.result(LATE).summary["blame"]["cause"] == "applications"
 
 
-@pytest.mark.alone
+@pytest.mark.alone(cores=1)
+def test_a_wait_for_a_core_is_not_put_down_to_load(skein):
+    """The load needs a tenth of the core, and gets a fortieth."""
+    for _ in range(40):
+        skein.spawn(["setsid", "sh", "-c", "while :; do :; done"], "other")
+    run = skein.start_run(scenario(duration="3 s", endpoints=[], **background_load(40_000)))
+    summary = run.result(LATE).summary
+    assert summary["blame"]["cause"] == "stalls"
+    assert summary["hosts"][0]["waits"]["busiest_load"] < 0.3
+
+
+@pytest.mark.alone(cores=len(MACHINE))
 @pytest.mark.parametrize("cores", [1, 2])
 def test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work(skein, cores):
     """The burst is over so soon that the threads are idle for most of its second.
 
-    The run has no other second, since the machine's own stalls in those would count against the burst.
+    The run has no other second, since the machine's own stalls in those would count against the burst. No
+    other test runs, since a hypervisor takes more from a guest that is busy.
     """
     mine = ",".join(map(str, sorted(os.sched_getaffinity(0))[-cores:]))
     skein.prefix = [*skein.prefix, "taskset", "--cpu-list", mine]
@@ -85,7 +98,7 @@ def test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work(skein, cores):
     assert blame["cause"] == "load" and "Stop other work" not in blame["text"]
 
 
-@pytest.mark.alone
+@pytest.mark.alone(cores=len(MACHINE))
 def test_a_pause_is_not_put_down_to_skeins_own_work(skein, local_cluster):
     cluster = local_cluster(1)
     run = skein.start_run(scenario(duration="1 h", **background_load(200_000)), *cluster.options)

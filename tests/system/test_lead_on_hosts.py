@@ -2,6 +2,7 @@
 
 import random
 import signal
+import time
 
 import pytest
 from harness.lead_cases import Ring, ring_settings
@@ -100,6 +101,22 @@ def start_pings(hosts, lead, background=(), **settings):
 
 
 @pytest.mark.faults
+@pytest.mark.no_moves
+@pytest.mark.parametrize("lead, stall_s", [("1 s", 3), ("50 ms", 0.6)])
+def test_a_stall_that_outlasts_the_lead_is_named(machines, lead, stall_s):
+    hosts = machines(3)
+    run, front = start_pings(hosts, lead, host_timeout="20 s")
+    victim = next(name for name in reversed(hosts.names) if name != front)
+    hosts.signal([victim], signal.SIGSTOP)
+    time.sleep(stall_s)
+    hosts.signal([victim], signal.SIGCONT)
+    result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + stall_s + 2, LATE)
+    assert (result.summary["blame"]["cause"], result.summary["blame"]["host"]) == ("stalls", victim)
+    assert max(row["length_ns"] for row in result.table("stalls") if row["host"] == victim) > 0.8e9 * stall_s
+    assert (victim in {stall["host"] for stall in result.summary["stalls"]}) == (stall_s > 1)
+
+
+@pytest.mark.faults
 def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     hosts = machines(3)
     run, front = start_pings(hosts, "10 s", host_timeout="20 s")
@@ -116,10 +133,10 @@ def test_real_packets_go_on_while_every_other_host_stands_still(machines):
     assert hosts.skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
 
-def stop_after(hosts, run, seconds):
+def stop_after(hosts, run, seconds, expect=DEGRADED):
     hosts.skein.wait_for_run_time(run, seconds, *hosts.options)
     hosts.skein("stop", *hosts.options)
-    return run.result(DEGRADED)
+    return run.result(expect)
 
 
 def delivered(result, start, end=float("inf")):

@@ -51,7 +51,6 @@ void LocalWork::fence() {
 std::vector<HostStall> LocalWork::record_stalls() {
   std::vector<HostStall> stalls = shard_->take_stalls();
   if (peers_.mesh().clock().is_skipping()) return {};
-  if (shard_->follows_front()) return stalls;  // They show as lead that was used.
   for (const HostStall& stall : stalls) part_.writer().append(stall);
   return stalls;
 }

@@ -75,7 +75,6 @@ class Shard {
   void lose(HostId peer);
   // Of those hosts' endpoints. The log may take a host down that this one still reaches.
   void end_notices_of(HostSet hosts);
-  bool follows_front() const { return followed_epochs_.has_value(); }
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
   bool is_fenced() const { return keeps_time_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }

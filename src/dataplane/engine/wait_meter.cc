@@ -12,7 +12,7 @@ WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Tim
 
 void WaitMeter::watch(const SchedulerThread& thread) {
   threads_.push_back(&thread);
-  busy_before_.emplace_back();
+  worked_before_.emplace_back();
   blocked_before_.emplace_back();
   times_.forwarding.emplace_back();
 }
@@ -26,11 +26,11 @@ bool WaitMeter::is_called(RunTime now) const noexcept {
 RunTime WaitMeter::turn(RunTime now) {
   const steady_clock::time_point look = steady_clock::now(), last = last_look_.exchange(look);
   if (last == steady_clock::time_point{}) {
-    std::ranges::transform(threads_, busy_before_.begin(), &SchedulerThread::busy_time);
     take_blocked_time();
-    take_task_time();
+    take_task_share();
     take_absences();
     spell_.restart(read_times());
+    std::ranges::transform(times_.forwarding, worked_before_.begin(), &ThreadTimes::worked);
     return kNever;
   }
   const Nanos span = look - last;
@@ -78,11 +78,16 @@ Nanos WaitMeter::take_blocked_time() {
   return longest;
 }
 
-// Of the mean thread, since the last call.
-Nanos WaitMeter::take_task_time() {
-  Nanos sum{0};
-  for (const SchedulerThread* thread : threads_) sum += thread->task_time();
-  return (sum - std::exchange(tasks_before_, sum)) / std::ssize(threads_);
+// Of all the threads' work, since the last call.
+double WaitMeter::take_task_share() {
+  Nanos tasks{0}, busy{0};
+  for (const SchedulerThread* thread : threads_) {
+    tasks += thread->task_time();
+    busy += thread->busy_time();
+  }
+  tasks -= std::exchange(tasks_before_, tasks);
+  busy -= std::exchange(busy_before_, busy);
+  return tasks < busy ? to_seconds(tasks) / to_seconds(busy) : 1;
 }
 
 // Of all the threads, since the last call.
@@ -122,12 +127,13 @@ void WaitMeter::close(RunTime time) {
   if (!setup_.is_offline()) judge_spell(read_times());
   judged_ = Nanos{0};
   for (size_t thread = 0; thread < threads_.size(); ++thread) {
-    const Nanos before = std::exchange(busy_before_[thread], threads_[thread]->busy_time());
-    const double load = std::min(to_seconds(busy_before_[thread] - before) / to_seconds(present_.span), 1.0);
+    const Nanos before = std::exchange(worked_before_[thread], threads_[thread]->times().worked);
+    const double load =
+        std::min(to_seconds(worked_before_[thread] - before) / to_seconds(present_.span), 1.0);
     present_.busiest_load = std::max(present_.busiest_load, load);
     present_.mean_load += load / static_cast<double>(threads_.size());
   }
-  present_.task_load = std::min(to_seconds(take_task_time()) / to_seconds(present_.span), present_.mean_load);
+  present_.task_load = take_task_share() * present_.mean_load;
   if (!setup_.is_offline()) {
     const ThreadTimes absences = take_absences();
     present_.absent = absences.absent;

@@ -36,7 +36,7 @@ class WaitMeter final : public Task {
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
   Nanos take_blocked_time();
-  Nanos take_task_time();
+  double take_task_share();
   ThreadTimes take_absences();
   Nanos& cause_of_wait(RunTime progress);
   const HostTimes& read_times();
@@ -49,8 +49,8 @@ class WaitMeter final : public Task {
   Nanos own_lag_{0};  // A front's greatest with plenty to read, since it last kept time.
   EpochCursor cursor_;
   std::vector<const SchedulerThread*> threads_;
-  std::vector<Nanos> busy_before_, blocked_before_;
-  Nanos tasks_before_{0};  // Of all the threads.
+  std::vector<Nanos> worked_before_, blocked_before_;
+  Nanos busy_before_{0}, tasks_before_{0};  // Of all the threads.
   std::atomic<std::chrono::steady_clock::time_point> last_look_{};
   RunTime closed_until_{};
   Waits present_;

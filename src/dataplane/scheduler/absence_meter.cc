@@ -28,6 +28,8 @@ void AbsenceMeter::update(Instant now, Nanos taken, bool had_work) {
   const ThreadTimes sums = times();
   const Nanos ran = read_clock(CLOCK_THREAD_CPUTIME_ID);
   ran_.store(ran, std::memory_order_relaxed);
+  worked_.store(sums.worked + std::min(std::exchange(with_work_, Nanos{0}), ran - sums.ran),
+                std::memory_order_relaxed);
   const Nanos off_core = (now - std::exchange(read_at_, now)) - (ran - sums.ran);
   const Nanos away = had_work ? std::min(taken, off_core) : taken;
   const bool is_long = away > kLateAfter / 2;
@@ -39,7 +41,7 @@ void AbsenceMeter::update(Instant now, Nanos taken, bool had_work) {
 
 ThreadTimes AbsenceMeter::times() const {
   return {ran_.load(std::memory_order_relaxed), absent_.load(std::memory_order_relaxed),
-          queued_.load(std::memory_order_relaxed)};
+          queued_.load(std::memory_order_relaxed), worked_.load(std::memory_order_relaxed)};
 }
 
 }  // namespace skein

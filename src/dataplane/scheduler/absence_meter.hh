@@ -13,6 +13,7 @@ struct ThreadTimes {
   Nanos ran{0};
   Nanos absent{0};  // Off its core against its will, in stretches long enough to make a packet late.
   Nanos queued{0};  // Of `absent`, while another thread had the core. 0 if that is not known.
+  Nanos worked{0};  // Of `ran`, with work in hand.
 };
 
 // Keeps one thread's times, from a reading of the kernel's each millisecond.
@@ -25,6 +26,7 @@ class AbsenceMeter {
   void start(bool shares_core);
   // A round of its loop has ended `now`. It lasted `taken`, not counting a nap that the thread chose.
   void note(Instant now, Nanos taken, bool had_work) {
+    if (had_work) with_work_ += taken;
     if (taken > kLateAfter / 2 || now - read_at_ >= kLateAfter) update(now, taken, had_work);
   }
 
@@ -40,8 +42,9 @@ class AbsenceMeter {
   bool shares_core_ = false;
   Instant read_at_;
   Nanos all_queued_{0};
+  Nanos with_work_{0};  // Since `read_at_`, by the wall clock.
   alignas(64) std::atomic<Nanos> ran_{};
-  std::atomic<Nanos> absent_{}, queued_{};
+  std::atomic<Nanos> absent_{}, queued_{}, worked_{};
 };
 
 }  // namespace skein

@@ -43,7 +43,7 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   tasks_waiting_since_.resize(tasks.size());
   first_sights_.resize(tasks.size());
   is_anothers_task_.resize(tasks.size());
-  if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
+  absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
   Nanos blocked{0};
   auto start = std::chrono::steady_clock::now();
@@ -72,7 +72,7 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     } else if (had_work && setup_.clock != nullptr) {
       crew_.add_other_work(std::min(taken, kLongestTurn), sight.now);
     }
-    if (setup_.clock != nullptr) absences_.note(end, taken, had_work);
+    absences_.note(end, taken, had_work);
   }
 }
 

@@ -48,12 +48,12 @@ class SchedulerThread {
 
   // Returns once `finishing` is set.
   void run(std::span<Task* const> tasks, const std::atomic<bool>& finishing);
-  // Any thread. How long it has had work so far.
+  // Any thread. How long it has had work so far, even while it waited for its core.
   Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
   Nanos task_time() const { return task_time_.load(std::memory_order_relaxed); }  // A part of that.
   // Any thread. How long it has been blocked on link state, which is no work.
   Nanos link_state_time() const { return epoch_waits_.total(); }
-  // Any thread. They stay 0 offline.
+  // Any thread.
   ThreadTimes times() const { return absences_.times(); }
 
  private:

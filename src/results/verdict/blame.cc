@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "record/late_share.hh"
+#include "results/verdict/evidence.hh"
 #include "results/verdict/names.hh"
 
 // Whenever a host waits for a peer, either some host is at that moment behind for a reason of its own, or
@@ -90,7 +91,8 @@ Nanos latest_start(const HostFacts& host) {
 
 class Inquiry {
  public:
-  Inquiry(const RunHeader& header, std::span<const HostFacts> hosts) : header_(header), hosts_(hosts) {
+  Inquiry(const RunHeader& header, std::span<const HostFacts> hosts, const Evidence* evidence)
+      : header_(header), hosts_(hosts), evidence_(evidence) {
     for (const HostFacts& host : hosts_) {
       totals_ += host.latest.totals;
       longest_ = std::max(longest_, host.late_waits.in_all());
@@ -101,13 +103,7 @@ class Inquiry {
   Blame conclude() const {
     const HostFacts& slowest =
         host_with_most([](const HostFacts& host) { return host.late_waits.for_itself(); });
-    if (const Nanos left = slowest.late_waits.lead_left; left < Nanos{0}) {
-      return {Cause::kLoad, is_alone() ? name(slowest) : "",
-              fmt::format(
-                  "The background used up its lead, and fell {:.0f} ms behind. If lead_left_ns in waits.csv "
-                  "falls steadily, add cores; otherwise lengthen background.lead.",
-                  -1e3 * to_seconds(left))};
-    }
+    if (slowest.late_waits.lead_left < Nanos{0}) return blame_used_lead(slowest);
     const Nanos own = slowest.late_waits.for_itself();
     const bool is_own = own > Nanos{0} && own >= longest_ - own_;
     if (is_mostly_at_the_edge() &&
@@ -143,6 +139,41 @@ class Inquiry {
   }
   std::string name(const HostFacts& host) const { return std::string(host_name(header_, host.host)); }
   bool is_alone() const { return header_.hosts.size() == 1; }
+
+  // Of those during which, or just after which, `front` was late.
+  Nanos longest_stall(const HostFacts& host, const HostFacts& front) const {
+    std::vector<HostStall> stalls = host.stalls;
+    if (evidence_ != nullptr && evidence_->brief_stalls.contains(host.host))
+      std::ranges::copy(evidence_->brief_stalls.at(host.host), std::back_inserter(stalls));
+    Nanos longest{0};
+    for (const HostStall& stall : stalls) {
+      Seconds around;
+      around.add(stall.end());
+      around.add(stall.end() + std::chrono::seconds{1});
+      if (around.count_shared_with(front.late_releases) > 0) longest = std::max(longest, stall.length);
+    }
+    return longest;
+  }
+
+  Blame blame_used_lead(const HostFacts& front) const {
+    const Nanos behind = -front.late_waits.lead_left;
+    const std::string what =
+        fmt::format("The background used up its lead, and fell {:.0f} ms behind", 1e3 * to_seconds(behind));
+    const auto stall_of = [&](const HostFacts& host) {
+      return &host == &front ? Nanos{0} : longest_stall(host, front);
+    };
+    const HostFacts& stalled = host_with_most(stall_of);
+    if (accounts_for(stall_of(stalled), behind + header_.background.lead)) {
+      return {Cause::kStalls, name(stalled),
+              fmt::format("{}, as {} stood still for {:.0f} ms. Stop other work on its machine, or lengthen "
+                          "background.lead; `skein doctor` finds stalls.",
+                          what, name(stalled), 1e3 * to_seconds(stall_of(stalled)))};
+    }
+    return {
+        Cause::kLoad, is_alone() ? name(front) : "",
+        what +
+            ". If lead_left_ns in waits.csv falls steadily, add cores; otherwise lengthen background.lead."};
+  }
 
   // A real packet's release is the last of its hops. An engine that is behind makes the others late too.
   bool is_mostly_at_the_edge() const {
@@ -302,6 +333,7 @@ class Inquiry {
 
   const RunHeader& header_;
   std::span<const HostFacts> hosts_;
+  const Evidence* evidence_;
   Totals totals_;
   Nanos longest_{0};  // That any host waited while it was behind.
   Nanos own_{0};      // Of all hosts.
@@ -315,8 +347,15 @@ std::string_view name_of(Cause cause) {
       .at(index_of(cause));
 }
 
-Blame find_blame(const RunHeader& header, std::span<const HostFacts> hosts) {
-  return Inquiry(header, hosts).conclude();
+Blame find_blame(const RunHeader& header, std::span<const HostFacts> hosts, const Evidence* evidence) {
+  return Inquiry(header, hosts, evidence).conclude();
+}
+
+// Only the front's host measures the lead that is left.
+bool is_hidden_by_lead(const HostFacts& host, std::span<const HostFacts> hosts) {
+  return std::ranges::any_of(hosts, [&](const HostFacts& front) {
+    return front.host != host.host && front.waits.has_lead() && front.waits.lead_left >= Nanos{0};
+  });
 }
 
 }  // namespace skein

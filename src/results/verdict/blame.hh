@@ -28,7 +28,12 @@ struct Blame {
 };
 std::string_view name_of(Blame::Cause cause);
 
-// For a run that has not kept time, and has all its hosts.
-Blame find_blame(const RunHeader& header, std::span<const HostFacts> hosts);
+struct Evidence;
+
+// For a run that has not kept time, and has all its hosts. `evidence` is null while it lasts.
+Blame find_blame(const RunHeader& header, std::span<const HostFacts> hosts, const Evidence* evidence);
+
+// Whether `host` only fed another's front, which never ran out of background. Its stalls then reached nobody.
+bool is_hidden_by_lead(const HostFacts& host, std::span<const HostFacts> hosts);
 
 }  // namespace skein

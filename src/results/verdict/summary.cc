@@ -347,7 +347,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   judge(summary, header, hosts, evidence);
   if (header.format > 2 && !summary.blame &&
       (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))
-    summary.blame = find_blame(header, hosts);
+    summary.blame = find_blame(header, hosts, evidence);
   if (summary.verdict == Verdict::kLate && summary.answers_late > 0 && summary.reasons.size() == 1)
     summary.blame = {Blame::Cause::kApplications, "",
                      "The engine kept time, but the controller did not. Lengthen `routing.lag` and "

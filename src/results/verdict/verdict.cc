@@ -291,6 +291,7 @@ class Judge {
     constexpr size_t kMostReasons = 5;
     std::vector<std::pair<HostStall, HostId>> stalls;
     for (const HostFacts& host : hosts_) {
+      if (is_hidden_by_lead(host, hosts_)) continue;
       for (const HostStall& stall : host.stalls)
         if (stall.time < end()) stalls.emplace_back(stall, host.host);
     }

@@ -65,6 +65,21 @@ TEST(Blame, TellsAHostsOwnCausesApart) {
   EXPECT_EQ(blame_of({Waits{}}).cause, Cause::kApplications);
 }
 
+TEST(Blame, CatchingUpIsNoLoad) {
+  const auto then_two_seconds_of = [](Nanos span) {
+    return blame_of({{.for_workers = 1s, .busiest_load = 0.02}}, [span](FakeRun& run) {
+      for (const int64_t end_ms : {1000, 2000, 3000}) {
+        if (end_ms > 1000) run.hosts[0].add(Waits{.time = at_ms(end_ms), .span = span, .busiest_load = 0.9});
+        run.hosts[0].totals.releases.total += 1000;
+        run.hosts[0].totals.releases.late += 1000;
+        run.hosts[0].checkpoint(at_ms(end_ms));
+      }
+    });
+  };
+  EXPECT_EQ(then_two_seconds_of(40ms).cause, Cause::kStalls);
+  EXPECT_EQ(then_two_seconds_of(1s).cause, Cause::kLoad);
+}
+
 TEST(Blame, NamesOnlyWhatCanAccountForTheLateness) {
   const auto cause_of = [](const Waits& waits) { return blame_of({waits}).cause; };
   EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 60ms}), Cause::kStalls);
