@@ -5,6 +5,7 @@ import signal
 from pathlib import Path
 from unittest.mock import ANY
 
+import pytest
 from support.processes import ending
 from support.program import DEGRADED, INCOMPLETE
 from support.scenario import endpoint, scenario
@@ -74,6 +75,7 @@ def test_output_outlives_the_only_host(skein):
     assert not list((skein.folder / "data").rglob("apps"))
 
 
+@pytest.mark.alone
 def test_output_outlives_every_process(skein):
     run = skein.start_run(scenario(duration="600 s", apps=[WRITER]))
     wait_for_writer(skein.folder / "data")

@@ -32,6 +32,7 @@ def test_an_application_that_ends_leaves_its_mounts_for_later(skein):
     assert "mnt:" in run_until_done(skein, apps).app_output("look")
 
 
+@pytest.mark.alone
 def test_one_that_begins_late_makes_the_run_late_and_is_named(skein):
     """One application holds the other's waiting shell, so nothing else is held up."""
     hold = "for p in $(pgrep -x sh); do [ $p = $$ ] || { kill -STOP $p; sleep 3; kill -CONT $p; }; done"

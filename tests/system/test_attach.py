@@ -232,6 +232,7 @@ def while_paused(cable, action):
         os.kill(child, signal.SIGCONT)
 
 
+@pytest.mark.alone
 def test_a_burst_that_the_link_can_carry_is_not_dropped(lab):
     container = lab.container()
     cable = lab.attach("--netns", container.pid)
@@ -241,6 +242,7 @@ def test_a_burst_that_the_link_can_carry_is_not_dropped(lab):
     assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 10_000
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("kind", ["netns", "interface"])
 def test_what_waits_in_the_cable_is_passed_on_as_it_is_pulled(lab, kind):
     if kind == "netns":
@@ -260,6 +262,7 @@ def test_what_waits_in_the_cable_is_passed_on_as_it_is_pulled(lab, kind):
     assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 800
 
 
+@pytest.mark.alone
 def test_what_waits_in_the_cable_outlasts_a_kill_of_the_command(lab):
     container = lab.container()
     lab.attach("--netns", container.pid)
@@ -276,6 +279,7 @@ def test_what_waits_in_the_cable_outlasts_a_kill_of_the_command(lab):
     assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 800
 
 
+@pytest.mark.alone
 def test_frames_flow_while_the_command_is_stopped(lab):
     container = lab.container()
     lab.attach("--netns", container.pid)
@@ -289,6 +293,7 @@ def test_frames_flow_while_the_command_is_stopped(lab):
     cable.wait(0)
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_cable_that_cannot_pass_on_what_waits_makes_the_run_degraded(skein, lab, number):
     container = lab.container()
@@ -312,6 +317,7 @@ def test_a_cable_is_emptied_even_with_no_grace(lab):
     assert sum(row["dst_port"] == 9 for row in lab.rows()) == 800
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("lab", [{"grace": "0 s", "hosts": 1}], indirect=True)
 def test_applications_do_not_run_on_while_a_cable_is_awaited(skein, lab):
     cable = lab.attach("--netns", lab.container().pid)
@@ -327,6 +333,7 @@ def test_applications_do_not_run_on_while_a_cable_is_awaited(skein, lab):
     cable.wait()
 
 
+@pytest.mark.alone
 def test_what_the_cable_has_no_room_for_has_rows(skein, lab):
     container = lab.container()
     container("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
@@ -356,6 +363,7 @@ for _ in range({sends}):
     return size // 10 * sends
 
 
+@pytest.mark.alone
 @pytest.mark.slow
 @pytest.mark.parametrize("queue", ["", "ingress", "clsact"])
 def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab, queue):
@@ -367,6 +375,7 @@ def test_each_segment_that_the_cable_has_no_room_for_has_a_row(skein, lab, queue
     assert not lab.machine("tc filter show dev spare ingress")
 
 
+@pytest.mark.alone
 @pytest.mark.slow
 def test_what_is_sent_to_a_wire_is_not_counted_as_lost_from_it(skein, lab):
     filters = (f"tc filter add dev spare {side} u32 match u32 0 0" for side in ("ingress", "egress"))
@@ -516,6 +525,7 @@ def test_nothing_is_delivered_to_a_machine_that_has_left(skein, lab):
     assert ends_of_datagrams(skein, lab.run) == ["no_route"]
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("lab", [{"nat": True}], indirect=True)
 @pytest.mark.parametrize(
     "address, where, change",
@@ -611,6 +621,7 @@ def test_a_sender_learns_the_mtu_of_an_attached_tap(skein, lab):
     lab.rows()
 
 
+@pytest.mark.alone
 def test_what_is_sent_as_a_wire_is_unplugged_is_no_loss_of_skeins(skein, lab):
     broadcasts = """
 import socket, time

@@ -233,13 +233,11 @@ def time_heavy_load(skein):
     return preview if preview["needs"][0]["measured"] else None
 
 
-@pytest.mark.timing
 @pytest.mark.alone
 def test_check_times_a_load_on_a_core_that_is_really_free(skein):
     wait_until(lambda: time_heavy_load(skein), "a timing")
 
 
-@pytest.mark.timing
 @pytest.mark.alone
 def test_work_that_begins_during_a_timing_leaves_its_speed_alone(skein):
     """By the wall clock, three hogs would leave a quarter of the speed."""
@@ -250,7 +248,6 @@ def test_work_that_begins_during_a_timing_leaves_its_speed_alone(skein):
     assert 0.5 < time_heavy_load(skein)["fit"]["most_scale"] / calm < 2
 
 
-@pytest.mark.timing
 @pytest.mark.alone
 @pytest.mark.parametrize("is_disturbed", [False, True])
 def test_check_times_a_load_that_may_not_fit_and_keeps_that_for_its_scenario(skein, is_disturbed):
@@ -357,6 +354,7 @@ def test_doctor_measures_the_network_between_hosts(skein, machines):
         assert host["send_bps"] > 0
 
 
+@pytest.mark.alone
 def test_doctor_names_a_host_that_does_not_answer(skein, local_cluster):
     cluster = local_cluster(3)
     with cluster.paused("h1"):

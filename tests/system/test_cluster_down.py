@@ -29,6 +29,7 @@ def test_a_runs_client_gets_its_files_before_the_hosts_stop(skein, local_cluster
     assert run.result().summary["copies"] == 3 and "\nsaved: " in run.stdout
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["dead", "suspended"])
 def test_a_run_without_a_client_is_saved_on_every_host(skein, local_cluster, number):
     cluster = local_cluster(3)
@@ -69,6 +70,7 @@ def test_a_run_whose_hosts_all_crashed_is_named_while_one_is_away(skein, local_c
     assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
 
 
+@pytest.mark.alone
 def test_a_run_that_can_get_no_result_is_named_though_every_host_answers(skein, local_cluster):
     cluster = local_cluster(3)
     run, run_id = start_long_run(skein, cluster.options, "--hosts", 3)
@@ -134,6 +136,7 @@ def test_another_files_hosts_are_left_alone(skein, local_cluster):
     run.result()
 
 
+@pytest.mark.alone
 def test_only_the_file_that_started_a_stalled_host_kills_it(skein, local_cluster):
     cluster = local_cluster(1)
     pid, copy = cluster.pid("h0"), cluster.folder / "copy.toml"
@@ -145,6 +148,7 @@ def test_only_the_file_that_started_a_stalled_host_kills_it(skein, local_cluster
     wait_until(lambda: pid not in skein.processes(), "the host to die")
 
 
+@pytest.mark.alone
 def test_a_host_that_may_still_be_running_is_named(skein):
     network = Network(skein, ["h0", "client"])
     skein.prefix = network.on("client")
@@ -172,6 +176,7 @@ def test_a_run_on_a_host_that_comes_back_into_reach_is_not_cut_short(skein, seco
     assert run.result().summary["verdict"] in ("valid", "late")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_the_run_of_a_stalled_host_that_is_killed_is_named(skein, local_cluster, hosts):
     cluster = local_cluster(hosts)

@@ -58,6 +58,7 @@ def test_bad_input_starts_nothing(skein):
     assert skein("runs", "--json").json() == []
 
 
+@pytest.mark.alone
 def test_a_run_that_falls_far_behind_stops_and_says_late(skein):
     fast = {"rate": "1000 Gbit/s"}
     load = background_load(packets_per_s=5_000_000, terminals=20_000)

@@ -230,6 +230,7 @@ def test_it_may_end_early_but_not_hang(skein, routing, status):
     wait_until(lambda: not skein.processes(), "its processes to end")
 
 
+@pytest.mark.alone
 def test_ping_feels_it_and_a_late_answer_never_holds(skein):
     never = {"next_hops": [{"node": "s/0/0", "destination": "g", "next": "drop"}]}
     close_way_back = {"weights": [{"from": "s/0/1", "to": "s/0/0", "weight": 100_000}]}

@@ -518,6 +518,7 @@ def is_init(pid):
         return any(line.startswith("NSpid") and line.split()[2:][-1:] == ["1"] for line in status)
 
 
+@pytest.mark.alone
 def test_the_lan_learns_the_last_of_more_hardware_addresses_than_skein_hears_of(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
     on(skein, "a", "sh", "-c", "echo 600 >/proc/sys/net/ipv4/neigh/lan/delay_first_probe_time")

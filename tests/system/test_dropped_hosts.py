@@ -186,6 +186,7 @@ def test_a_host_whose_store_has_gone_can_be_dropped(skein, local_cluster):
     assert "h1 is no longer" in skein("cluster", "up", file_with(cluster, "h0")).stderr
 
 
+@pytest.mark.alone
 def test_a_host_that_returns_on_a_full_disk_hands_over_its_last_packets(skein, machines):
     cluster = machines(4)
     cluster.use_small_disk("h3")

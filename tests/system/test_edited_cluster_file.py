@@ -197,6 +197,7 @@ def test_a_host_with_a_full_disk_takes_each_changed_file(skein):
     estate.assert_nothing_is_lost()
 
 
+@pytest.mark.alone
 @pytest.mark.slow
 def test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last(skein):
     estate = Estate(skein, 2).edit(a=Place("m0"), b=Place("m1"))

@@ -16,6 +16,7 @@ def app(name, command, on="london", **keys):
     return {"name": name, "on": on, "command": command, **keys}
 
 
+@pytest.mark.alone
 def test_a_run_on_several_hosts_ends_with_the_last_application_and_replays(skein):
     last = "until [ -e london ] && [ -e tokyo ]; do sleep 0.05; done; ping -c 5 -i 0.1 -w 600 london"
     settings = scenario(

@@ -33,6 +33,7 @@ def fates_of_datagrams(result):
     return Counter(row["fate"] for row in result.packets if row["protocol"] == UDP)
 
 
+@pytest.mark.alone
 def test_a_kernel_finishes_sending_a_report_to_another_host_after_its_program_has_gone(skein):
     client = """
 import os, time

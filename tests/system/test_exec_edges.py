@@ -88,6 +88,7 @@ def test_a_command_has_its_callers_environment(skein):
         assert said.stdout == f"new {name}\n"
 
 
+@pytest.mark.alone
 @pytest.mark.slow
 def test_it_says_which_host_it_is_waiting_for(skein, local_cluster):
     cluster = local_cluster(2)

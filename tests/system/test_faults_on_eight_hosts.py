@@ -20,6 +20,7 @@ def test_a_short_cut_loses_no_host(skein, machines):
     assert not run.result().lost_hosts
 
 
+@pytest.mark.alone
 def test_a_host_that_only_one_other_reaches_is_kept(skein, machines):
     cluster = machines(8)
     run = start_run(skein, cluster)

@@ -5,6 +5,7 @@ import signal
 import sys
 import time
 
+import pytest
 from support.probes import assert_promises_kept
 from support.program import DEGRADED, FINISHED
 from support.scenario import scenario
@@ -23,6 +24,7 @@ open("done", "w").close()
 """
 
 
+@pytest.mark.alone
 def test_packets_that_overflow_a_stalled_host_are_recorded(skein, local_cluster):
     cluster = local_cluster(1)
     command = f"cd {skein.folder}; exec {sys.executable} -c {shlex.quote(FLOOD)}"

@@ -15,7 +15,7 @@ APART = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
 STAMP_LINES = "import sys, time\nfor line in sys.stdin: print(time.time_ns(), line, end='', flush=True)"
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_a_storm_of_free_handovers_loses_nothing(skein):
     settings = scenario(
         duration="4 s",
@@ -73,7 +73,7 @@ def test_dropping_in_flight_loses_only_packets_under_way_at_a_handover(skein):
         assert any(0 <= each["time_ns"] - row["sent_ns"] < 150e6 for each in result.table("handovers")), row
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_free_handovers_cause_no_delay_spike(skein):
     settings = scenario(
         duration="8 s", time={"dilation": 60}, handover={"slot": "30 s"}, endpoints=APART, **background_load()
@@ -94,7 +94,7 @@ def test_free_handovers_cause_no_delay_spike(skein):
     assert typical_worst_error(0) < 2 * typical_worst_error(300e6) + 1e6
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_notices_come_at_their_time_and_tell_the_truth(skein):
     reader = (
         f"curl --silent --no-buffer $SKEIN_API/notices | {sys.executable} -S -c {shlex.quote(STAMP_LINES)}"

@@ -19,7 +19,6 @@ def test_path_gives_the_published_round_trips(skein, tmp_path, station, outage_s
     assert abs(ours.count(None) - outage_steps) <= 2
 
 
-@pytest.mark.timing
 @pytest.mark.alone  # On shared cores, two late releases can use up the 0.5 ms.
 def test_ping_follows_the_published_curve(skein, tmp_path):
     result = skein.run(hypatia.write_scenario(tmp_path, dilation=10))

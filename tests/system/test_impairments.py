@@ -148,7 +148,7 @@ def test_a_mahimahi_trace_gives_each_seconds_throughput(skein):
         assert [seconds[second] for second in (2, 3, 4)] == pytest.approx([400, 500, 600], rel=0.02)
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_a_traces_delay_is_the_whole_paths_each_way_and_in_a_replay(skein):
     (skein.folder / "link.csv").write_text("time_s,up_delay_ms,down_delay_ms\n0,30,45\n1,31.5,60\n2,70,65\n")
     apps = [{"on": "london", "command": "ping -q -i 0.02 server"}]

@@ -63,6 +63,7 @@ def test_no_stall_of_the_background_reaches_a_real_packet(skein):
     assert max(row["released_ns"] - row["due_ns"] for row in result.packets) < 100 * MS
 
 
+@pytest.mark.alone
 def test_a_run_is_late_once_its_background_has_used_up_the_lead(skein):
     result, left = run_with_a_stall(skein, "50 ms", 0.5)
     assert left < -400 * MS

@@ -78,7 +78,7 @@ def test_a_packet_that_takes_minutes_to_send_arrives(skein):
     assert synthetic["delivered"] == 1 and synthetic["mean_delay_ns"] > 240e9
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_a_long_access_delay_makes_no_epoch_late(skein):
     settings = scenario(
         time={"dilation": 15},

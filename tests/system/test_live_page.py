@@ -81,6 +81,7 @@ def let_timers_fire(browser):
     browser.driver.execute_async_script("setTimeout(arguments[0], 500)")
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("width", [1280, 700])
 def test_the_table_holds_still_and_every_click_hits(skein, browser, width):
     later = "until [ -e go ]; do sleep 0.1; done"
@@ -124,6 +125,7 @@ def test_a_quiet_pair_stays_chosen_and_says_so(skein, browser):
     assert not browser.all("#pair-plots")[0].is_displayed()
 
 
+@pytest.mark.alone
 def test_a_lost_endpoint_has_no_next_slot_and_a_lost_host_is_waited_for(skein, browser, local_cluster):
     cluster = local_cluster(3)
     settings = scenario(duration="600 s", endpoints=APART, apps=[ping("new-york")])
@@ -195,6 +197,7 @@ def test_an_endpoint_is_chosen_on_the_globe(skein, browser, script):
     browser.assert_no_errors()
 
 
+@pytest.mark.alone
 def test_the_globe_keeps_its_zoom_over_a_refresh(skein, browser):
     watch(skein, browser, apps=[ping("new-york")])
     wait_until_globe_rests(browser)

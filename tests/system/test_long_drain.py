@@ -25,6 +25,7 @@ def test_a_long_drain_of_few_packets_has_one_answer_on_five_hosts(skein):
     assert shared == alone
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("options", [(), ("--hosts", 2)])
 def test_a_long_drain_does_not_take_real_time(skein, options):
     send = "bash -c 'for _ in $(seq 100); do printf %1222s; done > /dev/udp/10.0.0.2/9; touch sent'"

@@ -239,7 +239,7 @@ def test_a_shell_on_a_terminal_has_job_control_and_ends_with_the_run(skein):
     assert b"no job control" not in screen
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_tcp_fills_a_long_fat_path(skein):
     link = {"up_rate": "200 Mbit/s", "down_rate": "200 Mbit/s", "access_delay": "40 ms", "queue": "1 s"}
     await_server = "until grep -qs listening server.log; do sleep 0.05; done"
@@ -262,7 +262,7 @@ def test_tcp_fills_a_long_fat_path(skein):
     assert max(seconds) > 160e6
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 @pytest.mark.parametrize("discipline", ["tail_drop", "head_drop", "fq_codel"])
 @pytest.mark.parametrize("sender, receiver", [("london", "server"), ("server", "london")])
 def test_only_fq_codel_keeps_a_sparse_flow_quick_beside_a_flood(skein, discipline, sender, receiver):

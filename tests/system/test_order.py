@@ -72,6 +72,7 @@ def test_hosts_are_left_out_down_to_one_if_that_keeps_time(skein, machines):
     assert (sync, hosts) == ("exact", ["h1"])
 
 
+@pytest.mark.alone
 @needs_delay_line
 def test_a_network_too_slow_for_a_load_that_needs_it_is_announced(skein, machines):
     lab = lab_with_slow(machines, ["h0", "h1"], 2)

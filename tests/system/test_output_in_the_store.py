@@ -192,6 +192,7 @@ def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(s
     assert any("lack the latest of apps/w/big" in warning for warning in result.summary["warnings"])
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("is_cut_to_the_end", [False, True])
 def test_a_host_that_is_full_and_cut_off_keeps_what_was_printed(skein, machines, is_cut_to_the_end):
     cluster = machines(3)

@@ -85,6 +85,7 @@ def is_stopped(pid):
     return all("State:\tT" in (task / "status").read_text() for task in Path(f"/proc/{pid}/task").iterdir())
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("version, server", [(4, "10.0.0.2"), (6, "fd00::2")])
 def test_a_connection_that_begins_before_a_links_table_has_new_options_degrades_the_run(
     skein, version, server

@@ -54,6 +54,7 @@ def test_a_share_is_rounded_to_the_nearest_but_not_to_the_whole(skein, browser, 
     assert f"\n{share}% delivered" in browser.text("#headline")
 
 
+@pytest.mark.alone
 def test_a_disconnected_page_calls_no_host_up(skein, browser):
     run = watch(skein, browser)
     wait_for_text(browser, "#hosts", " up ")

@@ -13,6 +13,7 @@ from test_pages import ping
 from test_view import APART, wait_for_text
 
 
+@pytest.mark.alone
 def test_a_suspended_skein_is_not_live_and_a_click_mixes_no_pairs(skein, browser):
     run = watch(skein, browser, apps=[ping("new-york")])
     names = wait_until(lambda: len(listed(browser)) == 2 and listed(browser), "pairs")
@@ -48,6 +49,7 @@ def test_a_terminal_that_never_had_a_satellite_says_so(skein, browser):
     assert "london: has no" not in browser.text("#pair-news")
 
 
+@pytest.mark.alone
 def test_a_view_that_opens_after_a_loss_shows_no_loss_before_it(skein, local_cluster):
     cluster = local_cluster(3)
     endpoints = [{**APART[0], "loss": "20 %"}, APART[1]]

@@ -65,6 +65,7 @@ def test_both_ends_marks_show_and_an_outage_is_no_handover(skein, browser):
     assert top + length <= lower_top
 
 
+@pytest.mark.alone
 def test_the_report_tells_causes_apart(skein, browser):
     london = endpoint("london", access_jitter="10 ms", loss="10 %")
     events = [{"at": "1 s", "until": "2 s", "node": "london", "rate": "50 kbit/s", "queue": "200 ms"}]

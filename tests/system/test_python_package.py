@@ -253,6 +253,7 @@ def test_a_table_can_be_read_in_chunks(skein, package):
     assert len(result.table("links", iterator=True).get_chunk(3)) == 3
 
 
+@pytest.mark.alone
 def test_one_ctrl_c_saves_the_result_however_slowly_the_script_leaves(skein, package):
     slow = "trap 'sleep 4; exit' INT; touch began; while :; do sleep 0.1; done"
     file = skein.write(scenario(duration="5 min", grace="9 s", apps=[{"on": "london", "command": slow}]))

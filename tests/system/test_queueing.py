@@ -94,7 +94,7 @@ def test_waits_are_those_of_md1(skein, load, tolerance):
     assert_md1(above_the_least([row["due_ns"] - row["sent_ns"] for row in rows]), load, tolerance)
 
 
-@pytest.mark.timing
+@pytest.mark.alone
 def test_a_program_measures_the_waits_of_md1(skein):
     """The seed fixes the sample path, but not where the probe samples it."""
     load, tolerance, seconds = 0.8, 0.12, 30

@@ -8,6 +8,7 @@ from support.probes import run_with_probes
 from support.scenario import scenario
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("stall", ["before", "after"])
 def test_a_stalled_send_is_late_only_if_the_packet_was(skein, stall):
     shim = skein.folder / "slow_sends.so"

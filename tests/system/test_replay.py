@@ -142,7 +142,6 @@ def test_a_run_in_order_must_match_to_the_nanosecond_though_it_is_not_exact(skei
 
 
 @pytest.mark.alone
-@pytest.mark.timing
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_a_light_real_time_run_is_valid_and_passes_its_replay(skein, hosts):
     """A stall of the machine rightly makes so short a run late. Three of twenty must be valid, all right."""

@@ -75,6 +75,7 @@ def test_the_plot_of_a_long_run_shows_every_brief_loss(skein, browser):
     wait_until(lambda: browser.driver.execute_script(COUNT_PURPLE_BARS, figure) == 9, "a bar for each loss")
 
 
+@pytest.mark.alone
 def test_the_report_draws_what_the_tables_hold(skein, browser):
     result = skein.run(scenario(apps=[PING], **HANDOVERS, **background_load()), "--hosts", 2)
     open_report(browser, result)
@@ -121,6 +122,7 @@ def test_zooming_one_plot_zooms_the_others_and_their_exports(skein, browser):
     assert "0 s" in texts(browser.export("Loss"))
 
 
+@pytest.mark.alone
 def test_a_late_run_shows_its_stall(skein, browser):
     run = skein.start_run(scenario(duration="600 s", apps=[PING], **background_load()))
     skein.wait_for_run_time(run, 1)
@@ -235,6 +237,7 @@ def test_a_relay_costs_its_delay_but_leaves_the_links_alone(skein):
     assert_hops_add_up(skein("explain", result.folder, packet["id"]).stdout, packet)
 
 
+@pytest.mark.alone
 def test_tshark_reads_each_capture_as_packets_csv_has_it(skein):
     result = skein.run(scenario(apps=[PING], record={"pcap": True}), "--hosts", 2)
     for name in ("london", "new-york"):

@@ -252,6 +252,7 @@ print(child.wait())
     assert result.app_output("held") == f"{-signal.SIGINT}\n"
 
 
+@pytest.mark.alone
 def test_what_is_printed_while_the_host_is_paused_outlives_it(skein, local_cluster):
     cluster = local_cluster(1)
     command = "touch ready; until [ -e paused ]; do sleep 0.05; done; seq 100000; touch printed; sleep 600"

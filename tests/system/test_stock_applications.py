@@ -13,7 +13,7 @@ import pytest
 from support.geometry import light_time_s
 from support.scenario import PLACES, background_load, endpoint, scenario
 
-pytestmark = pytest.mark.timing
+pytestmark = pytest.mark.alone
 
 FROZEN = {"dilation": 0}
 FAST = "100 Gbit/s"

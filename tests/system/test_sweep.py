@@ -382,6 +382,7 @@ def test_an_applications_units_are_converted_and_what_is_not_read_is_named(skein
     assert [(row["unit"], round(float(row["value"]))) for row in rows] == [("ms", 900), ("ms", 4100)]
 
 
+@pytest.mark.alone
 def test_a_run_that_goes_on_out_of_reach_is_not_done_again(skein, machines):
     lab = machines(1)
     lab.start()
@@ -435,6 +436,7 @@ def test_a_sweep_of_release_0_2_0_is_done_again_beside_its_runs(skein, stated):
     assert len(list(skein.folder.glob("study/runs/attempts/*/summary.json"))) == len(old)
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("least_bytes", [0, 40e6], ids=["before-they-answer", "building-the-sky"])
 def test_a_sweep_whose_hosts_die_as_they_start_is_unfinished(skein, least_bytes):
     started = start_sweep(skein, skein.write(loaded(duration="1 h", **background_load(2000, 1_000_000))))

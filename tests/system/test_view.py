@@ -219,6 +219,7 @@ def test_status_does_not_take_an_unseen_stop_for_a_crash(skein, local_cluster, o
     assert last_stage(view_after(skein, options, lambda: stop(run))) == ("ended", 1)
 
 
+@pytest.mark.alone
 def test_status_does_not_take_an_unseen_restart_for_an_end(skein, local_cluster):
     cluster = local_cluster(1)
     skein.start_run(long_scenario(), *cluster.options)
@@ -258,6 +259,7 @@ def test_status_shows_each_run_of_a_cluster_in_turn(skein, browser, local_cluste
     status.wait(0)
 
 
+@pytest.mark.alone
 def test_metrics_count_what_the_summary_counts(skein):
     run = skein.start_run(long_scenario(), "--hosts", 2)
     view = View(skein.start("status", *ANY_PORT))

@@ -2,11 +2,13 @@
 
 import signal
 
+import pytest
 from support.scenario import scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
 
+@pytest.mark.alone
 def test_a_view_that_wakes_after_the_end_has_every_packet(skein, local_cluster):
     cluster = local_cluster(1)
     ping = {"on": "london", "command": "ping -q -i 0.02 new-york"}

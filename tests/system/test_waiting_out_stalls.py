@@ -9,6 +9,7 @@ from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
 
+@pytest.mark.alone
 def test_exec_outlasts_a_stall_that_the_run_rides_out(skein, local_cluster):
     cluster = local_cluster(1)
     run = skein.start_run(scenario(duration="10 min"), *cluster.options)
@@ -24,6 +25,7 @@ def test_exec_outlasts_a_stall_that_the_run_rides_out(skein, local_cluster):
     run.wait(LATE)
 
 
+@pytest.mark.alone
 def test_exec_waits_for_a_host_that_is_slow_to_answer_its_call(skein, local_cluster):
     cluster = local_cluster(1)
     run = skein.start_run(scenario(duration="10 min"), *cluster.options)
@@ -55,6 +57,7 @@ def test_exec_ends_once_the_run_has_lost_its_hung_host(skein, local_cluster):
     run.wait(DEGRADED)
 
 
+@pytest.mark.alone
 def test_a_hosts_stall_does_not_count_against_its_controller(skein, local_cluster):
     cluster = local_cluster(1)
     script = "read -r _; touch asked; until [ -e woken ]; do sleep 0.05; done; sleep 0.2; echo '{}'"

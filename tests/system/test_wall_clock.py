@@ -48,6 +48,7 @@ def test_slots_that_cannot_keep_their_seconds_are_refused(skein, setting, cause)
     )
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("by", ["stop", "interrupt"])
 def test_a_run_that_is_stopped_waits_no_longer(skein, by):
     second = (int(time.time()) - 1) % 60

@@ -1,9 +1,9 @@
 """Leases cores to tests that run side by side.
 
 A test owns one core, and may borrow the next three, so skein plans for a small machine and no two tests pin
-their threads alike. One marked `faults` runs several hosts, and owns two. One marked `busy` owns all four.
-One marked `alone` does too, and runs beside none that borrow. A mark may name another number:
-`alone(cores=8)`.
+their threads alike. One marked `busy` owns all four. One marked `alone` does too, or as many as its mark
+names: `alone(cores=8)`. It borrows none, and runs beside no test that does. A test that makes faults or
+counts on its hosts' pace is `alone` without saying so.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ import time
 import pytest
 
 SEEN = 4
-OWNED = {"faults": 2, "busy": SEEN, "alone": SEEN}
+IMPLY_ALONE = {"faults", "no_moves"}
 MACHINE = sorted(os.sched_getaffinity(0))
 
 
@@ -54,9 +54,15 @@ def with_borrowed(owned):
     return owned + others[: max(SEEN - len(owned), 0)]
 
 
+def mark_if_alone(item):
+    marks = {mark.name for mark in item.iter_markers()}
+    if marks & IMPLY_ALONE and "alone" not in marks:
+        item.add_marker("alone")
+
+
 def cores_to_own(item):
     wishes = [
-        mark.kwargs.get("cores", OWNED[mark.name]) for mark in item.iter_markers() if mark.name in OWNED
+        mark.kwargs.get("cores", SEEN) for mark in item.iter_markers() if mark.name in ("busy", "alone")
     ]
     return min(max(wishes, default=1), len(MACHINE))
 
@@ -64,7 +70,8 @@ def cores_to_own(item):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_protocol(item):
     with lease(cores_to_own(item)) as owned:
+        seen = owned if item.get_closest_marker("alone") else with_borrowed(owned)
         for thread in os.listdir("/proc/self/task"):
             with contextlib.suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), with_borrowed(owned))
+                os.sched_setaffinity(int(thread), seen)
         yield

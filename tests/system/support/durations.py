@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from .cores import SEEN, cores_to_own
+from .cores import SEEN, cores_to_own, mark_if_alone
 
 FILE = Path(__file__).parents[1] / "durations.txt"
 SLOW_S = 3
@@ -32,6 +32,7 @@ def exists(name):
 def pytest_collection_modifyitems(config, items):
     seconds = noted()
     for item in items:
+        mark_if_alone(item)
         if name_of(item.nodeid) in seconds:
             item.add_marker("slow")
     if hasattr(config, "workerinput"):
