@@ -87,6 +87,7 @@ enum class Rule : uint8_t {
   kWholeGroundDelay,  // Until a trace's first delay, a ground link's own includes the least of any link.
   kQueueOfLastRow,    // A trace's last rate sizes the queue once it holds, and counts in no mean.
   kLogsAsStated,      // Holes go by sequence numbers or one step, and delays count from their sending.
+  kProbes,            // A log of pings is its probes, in all its runs and up to both its ends.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
   kTagsInFilter,   // [DTC] is that text, if a name holds it.

@@ -133,7 +133,9 @@ std::vector<FormatStep> format_steps(int own) {
         {kLossTakesTerminalsQueues, ""},
         {kLogsAsStated, "its holes are guessed from its pace, and its times are those of sending" + kept}},
        {"seq", "seqno"}},
-      {12, {}, {{kLikelyPairs, ""}}},
+      {12,
+       {},
+       {{kLikelyPairs, ""}, {kProbes, "its pings are read as one unbroken run, without its totals" + kept}}},
   };
 }
 

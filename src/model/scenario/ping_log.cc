@@ -4,58 +4,24 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/errors.hh"
-#include "base/text.hh"
+#include "model/scenario/ping_numbers.hh"
 
 namespace skein {
 namespace {
 
-constexpr int64_t kWrap = 1 << 16;  // ICMP's numbers have 16 bits.
+// How far a ping may be from its turn on a busy machine, or when the link holds up its sending.
+constexpr Nanos kMostOffPace = std::chrono::seconds{1};
 
-[[noreturn]] void refuse(const InputFile& file, size_t line, std::string_view problem) {
-  throw InputError(fmt::format("{}:{}: {}", file.name, line, problem));
+int64_t numbers_between(const Ping& before, const Ping& after) {
+  return after.number.value() - before.number.value();
 }
 
-// A number counts on from the row before by the shorter way round. But a ping that left after that row was
-// written cannot be an earlier one.
-void unwrap_numbers(const InputFile& file, std::vector<Ping>& rows) {
-  for (const Ping& row : rows)
-    if (!row.number) refuse(file, row.line, "this has no sequence number; give every ping its own, or none");
-  const bool may_wrap = std::ranges::all_of(rows, [](const Ping& row) { return row.number < kWrap; });
-  for (size_t at = 1; at < rows.size(); ++at) {
-    const Ping& before = rows[at - 1];
-    Ping& row = rows[at];
-    int64_t advance = row.number.value() - before.number.value();
-    if (may_wrap) advance = static_cast<int16_t>(advance);
-    if (advance <= 0 && row.is_answered() && row.time - row.flight > before.time + std::chrono::seconds{1})
-      advance = (advance % kWrap + kWrap - 1) % kWrap + 1;
-    row.number = before.number.value() + advance;
-  }
-}
-
-// Two runs of ping in one file would pass for a wrap, and for the loss of thousands in no time.
-void refuse_restart(const InputFile& file, std::span<const Sample> sent) {
-  const double step_s = to_seconds(median_step(sent));
-  for (size_t at = 1; at < sent.size(); ++at) {
-    const auto advance = static_cast<double>(sent[at].number.value() - sent[at - 1].number.value());
-    if (to_seconds(sent[at].time - sent[at - 1].time) + 1 < (advance - 2) * step_s / 4) {
-      refuse(file, std::max(sent[at].line, sent[at - 1].line),
-             "the sequence numbers do not go on as the times do; keep to one run of ping");
-    }
-  }
-}
-
-// Later replies to a number are duplicates.
-std::vector<Ping> first_replies(std::span<const Ping> by_number) {
-  std::vector<Ping> replies;
-  for (const Ping& row : by_number) {
-    if (!row.is_answered()) continue;
-    if (replies.empty() || !row.number || replies.back().number != row.number) replies.push_back(row);
-    if (!replies.back().up_ns) replies.back().up_ns = row.up_ns;
-    if (!replies.back().down_ns) replies.back().down_ns = row.down_ns;
-  }
-  return replies;
+// `count` steps, but no more than a Nanos can be added to.
+Nanos steps_of(int64_t count, Nanos step) {
+  return Nanos{std::llround(std::min(static_cast<double>(count) * static_cast<double>(step.count()), 1e18))};
 }
 
 std::vector<Ping> moved_to_sending(std::vector<Ping> arrivals) {
@@ -72,87 +38,190 @@ double unevenness_s(std::span<const Sample> column) {
   return sum;
 }
 
-// The number that follows `label`, up to the first of `ends`.
-std::optional<double> number_after(std::string_view text, std::string_view label, std::string_view ends) {
-  const size_t at = text.rfind(label);
-  if (at == std::string_view::npos) return std::nullopt;
-  text.remove_prefix(at + label.size());
-  std::string digits{text.substr(0, text.find_first_of(ends))};
-  std::ranges::replace(digits, ',', '.');
-  return parse_number(digits);
+// Numbers the probes on through the runs. One that was younger than the longest round trip when its run had
+// ended, at `end` or as the next began, may have been in flight.
+SentPings join_runs(const InputFile& file, std::span<const NumberedRun> runs, const PingClock& clock,
+                    Nanos end, bool states_losses) {
+  SentPings sent;
+  Nanos longest{0};
+  for (const NumberedRun& run : runs) {
+    for (const Ping& reply : run.replies) longest = std::max(longest, reply.flight);
+  }
+  int64_t earlier = 0;
+  for (size_t at = 0; at < runs.size(); ++at) {
+    const NumberedRun& run = runs[at];
+    for (const Ping& reply : run.replies)
+      sent.answered.emplace_back(reply).number = earlier + reply.number.value();
+    earlier += run.probes;
+    const bool is_last = at + 1 == runs.size();
+    const Nanos step = clock.pace_of(run.replies);
+    if (states_losses || step == Nanos{0} || (!is_last && runs[at + 1].replies.empty())) continue;
+    const Ping& last = run.replies.back();
+    const int64_t unanswered = run.probes - last.number.value();
+    const Ping* const next = is_last ? nullptr : &runs[at + 1].replies.front();
+    const Nanos watched =
+        is_last ? std::max(end - clock.sending_of(last), steps_of(unanswered, step))
+                : clock.sending_of(*next) - steps_of(next->number.value() - 1, step) - clock.sending_of(last);
+    earlier -= unanswered - std::clamp<int64_t>((watched - longest) / step, 0, unanswered);
+  }
+  sent.lost_first = sent.answered.front().number.value() - 1;
+  sent.lost_last = earlier - sent.answered.back().number.value();
+  if (sent.answered.size() == 1 && earlier > 1)
+    refuse_ping(file, sent.answered[0].line, "this is the only reply, so the lost pings have no times");
+  return sent;
 }
 
-// [1723489200.167948] 64 bytes from 100.64.0.1: icmp_seq=1 ttl=63 time=144 ms
-// Only the signs are looked for, since ping translates its words.
-Ping read_ping_line(const InputFile& file, size_t line, std::string_view text) {
-  const std::optional<double> time_s = number_after(text.substr(0, text.find(']')), "[", "]");
-  const std::optional<double> number = number_after(text, "icmp_seq=", " ");
-  if (!time_s || *time_s < 0 || *time_s > 4e9)
-    refuse(file, line, "this reply has no time; record the log with ping -D");
-  const size_t unit = text.rfind(" ms");
-  const std::optional<double> trip_ms = number_after(text.substr(0, unit), "=", " ");
-  const bool is_reply = unit != std::string_view::npos || text.find(" ttl=") != std::string_view::npos;
-  if (!number || *number < 0 || *number >= kWrap ||
-      (is_reply && (unit == std::string_view::npos || !trip_ms || *trip_ms < 0 || *trip_ms > 3.6e6)))
-    refuse(file, line, "this has no sequence number or no round trip; if it was cut short, remove it");
-  Ping ping{{std::chrono::microseconds{std::llround(*time_s * 1e6)}, line, std::llround(*number)}};
-  if (!is_reply) return ping;
-  if (*trip_ms > 10'000) refuse(file, line, "this round trip is over 10 s; remove it, to count it as lost");
-  ping.flight = Nanos{std::llround(*trip_ms * 1e6)};
-  ping.up_ns = ping.down_ns = *trip_ms * 1e6 / 2;
-  return ping;
+// Each ping left one step from its neighbours, as nearly as its stamp allows. Going backwards finds where in
+// its tick the first of a stretch lies.
+void spread_within_ticks(std::span<Ping> pings, Nanos tick, Nanos step) {
+  const std::vector<Sample> stamps = samples_of(pings);
+  const auto follow = [&](size_t at, size_t neighbour) {
+    const Nanos due =
+        pings[neighbour].time +
+        (at > neighbour ? 1 : -1) * steps_of(std::abs(numbers_between(pings[at], pings[neighbour])), step);
+    if (std::chrono::abs(due - stamps[at].time) <= 2 * tick)
+      pings[at].time = std::clamp(due, stamps[at].time, stamps[at].time + tick);
+  };
+  for (size_t at = pings.size() - 1; at > 0; --at) follow(at - 1, at);
+  for (size_t at = 1; at < pings.size(); ++at) follow(at, at - 1);
+  const Nanos shift = pings.front().time - stamps.front().time;
+  for (Ping& ping : pings) ping.time -= shift;
+}
+
+// A round trip is rounded, and a reply may be stamped late. So pings whose times are out of order go evenly
+// between their neighbours.
+void put_pings_in_order(const InputFile& file, std::span<Ping> pings, Nanos tick, Nanos step) {
+  for (size_t after = pings.size() - 1; after > 0;) {
+    const auto room_from = [&](size_t at) { return pings[after].time - pings[at].time; };
+    size_t before = after - 1;
+    const auto has_room = [&] {
+      return room_from(before).count() >= numbers_between(pings[before], pings[after]);
+    };
+    for (;; --before) {
+      const int64_t numbers = numbers_between(pings[before], pings[after]);
+      if (room_from(before) + kMostOffPace + tick < steps_of(std::max<int64_t>(numbers - 2, 0), step) / 4) {
+        refuse_ping(
+            file, std::max(pings[before].line, pings[after].line),
+            "the sequence numbers do not go on as the times do; keep to one ping at a time, in order, "
+            "under a clock that is not set back");
+      }
+      if (before == 0 || has_room()) break;
+    }
+    if (!has_room())
+      pings[0].time = pings[after].time - steps_of(numbers_between(pings[0], pings[after]), step);
+    const Nanos each = step_between(pings[before], pings[after]);
+    for (size_t at = before + 1; at < after; ++at)
+      pings[at].time = pings[before].time + numbers_between(pings[before], pings[at]) * each;
+    after = before;
+  }
+}
+
+Ping typical_ping(std::span<const Ping> pings) {
+  Ping typical;
+  for (const auto way : {&Ping::up_ns, &Ping::down_ns}) {
+    std::vector<double> delays;
+    for (const Ping& ping : pings) {
+      if (ping.*way) delays.push_back(*(ping.*way));
+    }
+    if (!delays.empty()) typical.*way = median_of(std::move(delays));
+  }
+  return typical;
+}
+
+// A probe stands for about one step. Time that no probe stands for is a pause, in which the link is as it is
+// in the log as a whole.
+void fill_pauses(SentPings& sent, Nanos step) {
+  const std::vector<Ping> pings = std::exchange(sent.answered, {});
+  const int64_t probes = pings.back().number.value() + sent.lost_last;
+  const double loss = 1 - std::sqrt(static_cast<double>(pings.size()) / static_cast<double>(probes));
+  Ping stand_in = typical_ping(pings);
+  for (size_t at = 0; at < pings.size(); ++at) {
+    if (at > 0 && step_between(pings[at - 1], pings[at]) > overdue_after(step) + kMostOffPace) {
+      const Ping& before = pings[at - 1];
+      stand_in.time = before.time + numbers_between(before, pings[at]) * step;
+      stand_in.line = before.line;
+      stand_in.number = pings[at].number.value() + std::ssize(sent.pauses);
+      sent.answered.push_back(stand_in);
+      sent.pauses.push_back({.start = stand_in.time,
+                             .end = pings[at].time,
+                             .usual_step = step,
+                             .line = before.line,
+                             .loss_of_pause = loss});
+    }
+    sent.answered.emplace_back(pings[at]).number = pings[at].number.value() + std::ssize(sent.pauses);
+  }
+}
+
+// Without numbers, only their times tell pings apart.
+SentPings unnumbered_as_sent(const InputFile& file, std::vector<Ping> pings, PingTimes times) {
+  move_to_sending(file, pings, times);
+  for (size_t at = 1; at < pings.size(); ++at)
+    pings[at].time = std::max(pings[at].time, pings[at - 1].time + Nanos{1});
+  return {std::move(pings)};
 }
 
 }  // namespace
 
+SentPings as_sent(InputFile& file, std::vector<PingRun> runs, PingTimes times) {
+  bool has_replies = false, has_numbers = false;
+  const Ping* unnumbered = nullptr;
+  Nanos end = Nanos::min();
+  for (const PingRun& run : runs) {
+    for (const Ping& row : run.rows) {
+      has_replies = has_replies || row.is_answered();
+      has_numbers = has_numbers || row.number;
+      if (!row.number && unnumbered == nullptr) unnumbered = &row;
+      end = std::max(end, row.time);
+    }
+  }
+  if (!has_replies) return {};
+  if (!has_numbers) return unnumbered_as_sent(file, std::move(runs.front().rows), times);
+  if (unnumbered != nullptr)
+    refuse_ping(file, unnumbered->line, "this has no sequence number; give every ping its own, or none");
+
+  PingClock clock = clock_of(runs, times);
+  const std::vector<NumberedRun> numbered = number_runs(file, std::move(runs), clock);
+  clock.has_arrivals = times == PingTimes::kArrival;
+  SentPings sent = join_runs(file, numbered, clock, end, !clock.has_arrivals);
+  const Nanos step = clock.pace_of(sent.answered);
+  move_to_sending(file, sent.answered, times);
+  if (sent.answered.size() == 1) return sent;
+  if (step == Nanos{0})
+    refuse_ping(file, sent.answered[1].line, "this ping was not sent after the one before; give finer times");
+  if (steps_of(sent.lost_first + sent.lost_last, step) > std::chrono::years{1})
+    throw InputError(fmt::format("{}: by its numbers, its lost pings would take over a year", file.name));
+  if (clock.tick > Nanos{0}) spread_within_ticks(sent.answered, clock.tick, step);
+  put_pings_in_order(file, sent.answered, clock.tick, step);
+  fill_pauses(sent, step);
+  return sent;
+}
+
 std::vector<Sample> samples_of(std::span<const Ping> pings) { return {pings.begin(), pings.end()}; }
 
-SentPings as_sent(const InputFile& file, std::vector<Ping> rows, PingTimes times) {
-  if (std::ranges::none_of(rows, &Ping::is_answered)) return {};
-  const bool has_numbers = std::ranges::any_of(rows, [](const Ping& row) { return row.number.has_value(); });
-  if (has_numbers) {
-    unwrap_numbers(file, rows);
-    std::ranges::stable_sort(rows, {}, &Ping::number);
+std::vector<Ping> first_replies(std::span<const Ping> by_number) {
+  std::vector<Ping> replies;
+  for (const Ping& row : by_number) {
+    if (!row.is_answered()) continue;
+    if (replies.empty() || !row.number || replies.back().number != row.number) replies.push_back(row);
+    if (!replies.back().up_ns) replies.back().up_ns = row.up_ns;
+    if (!replies.back().down_ns) replies.back().down_ns = row.down_ns;
   }
-  SentPings sent{first_replies(rows)};
-  std::vector<Ping>& pings = sent.answered;
-  if (times == PingTimes::kArrival) pings = moved_to_sending(std::move(pings));
+  return replies;
+}
+
+void move_to_sending(const InputFile& file, std::vector<Ping>& replies, PingTimes times) {
+  if (times == PingTimes::kArrival) replies = moved_to_sending(std::move(replies));
   if (times == PingTimes::kUnstated &&
-      unevenness_s(samples_of(moved_to_sending(pings))) < unevenness_s(samples_of(pings))) {
+      unevenness_s(samples_of(moved_to_sending(replies))) < unevenness_s(samples_of(replies))) {
     throw InputError(fmt::format(
         R"({}: its times are steadier less its delays, as times of arrival are; set trace_times = "arrival", )"
         R"(as for ping -D, or "sending")",
         file.name));
   }
-  if (has_numbers) {
-    refuse_restart(file, samples_of(pings));
-    sent.lost_first = pings.front().number.value() - rows.front().number.value();
-    sent.lost_last = rows.back().number.value() - pings.back().number.value();
-  }
-  for (size_t at = 1; at < pings.size(); ++at) {
-    if (pings[at].time > pings[at - 1].time) continue;
-    if (times != PingTimes::kArrival) {
-      refuse(
-          file, pings[at].line,
-          R"(this ping was not sent after the one before; give finer times, or set trace_times = "arrival")");
-    }
-    pings[at].time = pings[at - 1].time + Nanos{1};  // A round trip is rounded, and a reply is stamped late.
-  }
-  return sent;
 }
 
-std::optional<std::vector<Ping>> read_ping_output(const InputFile& file) {
-  std::string_view rest = plain_text(file.bytes, file.name);
-  std::vector<Ping> rows;
-  for (size_t line = 1; !rest.empty(); ++line) {
-    const std::string_view text = trimmed(take_line(rest));
-    if (text.find(" icmp_seq=") == std::string_view::npos) continue;
-    // A table may quote ping in a column of remarks.
-    if (rows.empty() && !text.starts_with('[') && text.find_first_of(",;\t|") != std::string_view::npos)
-      break;
-    rows.push_back(read_ping_line(file, line, text));
-  }
-  return rows.empty() ? std::nullopt : std::optional{std::move(rows)};
+void refuse_ping(const InputFile& file, size_t line, std::string_view problem) {
+  throw InputError(fmt::format("{}:{}: {}", file.name, line, problem));
 }
 
 }  // namespace skein

@@ -5,7 +5,8 @@
 #include "base/input_file.hh"
 #include "model/scenario/trace_holes.hh"
 
-// A log's pings, or other probes of delay, in the order and at the times at which they were sent.
+// A log of pings is a list of probes. Each has a run of ping, a number, a time of sending, and a reply or
+// none. A probe that had no time to be answered is left out, and where none was sent nothing is known.
 namespace skein {
 
 enum class PingTimes : uint8_t { kUnstated, kSending, kArrival };
@@ -18,18 +19,33 @@ struct Ping : Sample {
   bool is_answered() const { return up_ns || down_ns; }
 };
 
-struct SentPings {
-  std::vector<Ping> answered;  // One for each number.
-  // How many numbers that the log names come before and after all of those.
-  int64_t lost_first = 0, lost_last = 0;
+// What one run of ping wrote. Rows with no heading may turn out to be of several.
+struct PingRun {
+  std::vector<Ping> rows;  // In the file's order.
+  bool has_heading = false;
+  struct Totals {
+    int64_t sent = 0, answered = 0;
+    size_t line = 0;
+  };
+  std::optional<Totals> totals;
 };
 
-// `rows` are in the file's order. Unstated times are those of sending, and are refused if they look like
-// arrivals. Throws InputError.
-SentPings as_sent(const InputFile& file, std::vector<Ping> rows, PingTimes times);
-std::vector<Sample> samples_of(std::span<const Ping> pings);
+struct SentPings {
+  // Numbered on through all runs, so that a missing number is a lost probe. A stand-in begins each pause.
+  std::vector<Ping> answered;
+  // How many probes were lost before and after all of those.
+  int64_t lost_first = 0, lost_last = 0;
+  std::vector<Hole> pauses;
+};
 
-// The rows of what `ping -D` printed, with Unix times of arrival. Nothing if the file is something else.
-std::optional<std::vector<Ping>> read_ping_output(const InputFile& file);
+// Unstated times are those of sending, and are refused if they look like arrivals. Throws InputError.
+SentPings as_sent(InputFile& file, std::vector<PingRun> runs, PingTimes times);
+
+std::vector<Sample> samples_of(std::span<const Ping> pings);
+// One for each number: the first that has a reply.
+std::vector<Ping> first_replies(std::span<const Ping> by_number);
+// Turns the times of `replies` into those of sending.
+void move_to_sending(const InputFile& file, std::vector<Ping>& replies, PingTimes times);
+[[noreturn]] void refuse_ping(const InputFile& file, size_t line, std::string_view problem);
 
 }  // namespace skein

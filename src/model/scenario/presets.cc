@@ -27,9 +27,9 @@ Cities read_cities() {
     const LatLon place{row.number(kLat), row.number(kLon)};
     cities.names.emplace_back(row.text(kAsciiName));
     for (const std::string_view name : {row.text(kName), row.text(kAsciiName)}) {
-      cities.by_spelling.emplace(lower_case(name), place);
+      cities.by_spelling.emplace(caseless(name), place);
       for (const std::string_view country : {row.text(kCountry), row.text(kCountryCode)}) {
-        cities.by_spelling.emplace(lower_case(fmt::format("{}, {}", name, country)), place);
+        cities.by_spelling.emplace(caseless(fmt::format("{}, {}", name, country)), place);
       }
     }
   }
@@ -57,7 +57,7 @@ std::vector<std::string_view> preset_names(std::string_view extension) {
 }
 
 std::optional<LatLon> place_of_city(std::string_view name) {
-  const auto found = all_cities().by_spelling.find(lower_case(trimmed(name)));
+  const auto found = all_cities().by_spelling.find(caseless(trimmed(name)));
   return found == all_cities().by_spelling.end() ? std::nullopt : std::optional{found->second};
 }
 

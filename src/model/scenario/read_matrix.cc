@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
 #include "base/text.hh"
 #include "model/scenario/limits.hh"
@@ -57,17 +58,7 @@ uint32_t flows_of(const Scenario& scenario, const DemandMatrix& matrix, const De
 }
 
 std::vector<Traffic> MatrixReader::read(Section& section, const Traffic& common) {
-  const Scenario& scenario = reading_.scenario;
-  if (named_.empty()) {
-    const auto add = [&](const auto& all, EndKind kind) {
-      for (uint32_t number = 0; number < all.size(); ++number)
-        named_.emplace(lower_case(all[number].name), DemandMatrix::End{all[number].name, kind, number});
-    };
-    add(scenario.terminal_groups, EndKind::kGroup);
-    add(scenario.gateways, EndKind::kGateway);
-    if (!scenario.gateways.empty())
-      named_.emplace("gateway", DemandMatrix::End{"gateway", EndKind::kNearestGateway});
-  }
+  if (!std::exchange(has_names_, true)) list_names();
   const double scale = read_rate_scale(section, reading_.scale);
   DemandMatrix matrix = reading_.read_file(section, "matrix", [this](InputFile& file) {
     return parse_matrix(file, std::bind_front(&MatrixReader::find_end, this));
@@ -82,21 +73,50 @@ std::vector<Traffic> MatrixReader::read(Section& section, const Traffic& common)
   return spans;
 }
 
-// A name in another letter case must not pass a group by, and become a city.
-FoundEnd MatrixReader::find_end(std::string_view name) {
-  std::vector<DemandMatrix::End> ends;
-  for (auto [at, end] = named_.equal_range(lower_case(name)); at != end; ++at) ends.push_back(at->second);
-  if (std::ranges::count(ends, name, &DemandMatrix::End::name) > 0)
-    std::erase_if(ends, [&](const DemandMatrix::End& end) { return end.name != name; });
-  if (ends.size() > 1)
-    throw InputError(fmt::format("{} could be either of two groups or gateways; rename one", excerpt(name)));
-  if (ends.empty()) {
-    const std::optional<LatLon> place = place_of_city(name);
-    if (!place) refuse_unknown(name);
-    ends.push_back({.number = group_for_city(name, *place)});
+void MatrixReader::list_names() {
+  const Scenario& scenario = reading_.scenario;
+  const auto add = [&](std::string_view kind, const std::string& name, std::optional<DemandMatrix::End> end) {
+    named_.emplace(caseless(name), Named{fmt::format("the {} {}", kind, excerpt(name)), std::move(end)});
+  };
+  const auto add_ends = [&](std::string_view kind, const auto& all, EndKind end_kind) {
+    for (uint32_t number = 0; number < all.size(); ++number)
+      add(kind, all[number].name, DemandMatrix::End{all[number].name, end_kind, number});
+  };
+  add_ends("group", scenario.terminal_groups, EndKind::kGroup);
+  add_ends("gateway", scenario.gateways, EndKind::kGateway);
+  if (!scenario.gateways.empty())
+    add("word for the nearest", "gateway", DemandMatrix::End{"gateway", EndKind::kNearestGateway});
+  std::set<std::string> endpoints;
+  for (const Endpoint& endpoint : scenario.endpoints) {
+    endpoints.insert({endpoint.name, endpoint.own_name()});
+    if (endpoint.index) endpoints.insert(endpoint.name.substr(0, endpoint.name.rfind('-')));
   }
-  ends[0].name = name;
-  return {ends[0], terminals_at(reading_.scenario, ends[0])};
+  for (const Fleet& fleet : scenario.fleets) endpoints.insert(fleet.name);
+  for (const std::string& name : endpoints) add("endpoint", name, {});
+  for (const auto& pop : scenario.pops) {
+    // A PoP is often named after the gateway beside it.
+    if (!named_.contains(caseless(pop.name))) add("PoP", pop.name, {});
+  }
+}
+
+// A name that the scenario gives to anything, in any letter case, is no city's.
+FoundEnd MatrixReader::find_end(std::string_view name) {
+  const auto [first, last] = named_.equal_range(caseless(name));
+  const std::optional<LatLon> place = place_of_city(name);
+  if (first == last && !place) refuse_unknown(name);
+  if (std::distance(first, last) > 1) {
+    throw InputError(fmt::format("{} could be {} or {}; rename one", excerpt(name), first->second.words,
+                                 std::next(first)->second.words));
+  }
+  if (first != last && !first->second.end) {
+    throw InputError(fmt::format("{} is {}, and a demand's ends are groups, gateways or cities{}",
+                                 excerpt(name), first->second.words,
+                                 place ? "; for the city, add a comma and its country" : ""));
+  }
+  DemandMatrix::End end = first == last ? DemandMatrix::End{.number = group_for_city(name, place.value())}
+                                        : first->second.end.value();
+  end.name = name;
+  return {end, terminals_at(reading_.scenario, end)};
 }
 
 uint32_t MatrixReader::group_for_city(std::string_view name, LatLon place) {
@@ -127,11 +147,10 @@ void MatrixReader::refuse_unknown(std::string_view name) const {
   if (const std::optional<std::string> problem = name_problem(name, NameUse::kLabel))
     throw InputError(*problem);
   if (name == "gateway") throw InputError(std::string{kNoGateways});
-  if (reading_.endpoints.find(name) || reading_.pops.find(name))
-    throw InputError(fmt::format("{} is an endpoint or a PoP; a demand's ends are groups, gateways or cities",
-                                 excerpt(name)));
   std::vector<std::string_view> names;
-  for (const auto& [spelling, end] : named_) names.emplace_back(end.name);
+  for (const auto& [spelling, named] : named_) {
+    if (named.end) names.emplace_back(named.end->name);
+  }
   names.insert(names.end(), city_names().begin(), city_names().end());
   throw InputError(
       fmt::format("no group, gateway or city is named {}; add it to [[terminals]] or [[gateways]], or {}",

@@ -17,13 +17,20 @@ class MatrixReader {
   std::vector<Traffic> read(Section& section, const Traffic& common);
 
  private:
+  struct Named {
+    std::string words;                     // For messages.
+    std::optional<DemandMatrix::End> end;  // Unless no demand can end there.
+  };
+
+  void list_names();
   FoundEnd find_end(std::string_view name);
   uint32_t group_for_city(std::string_view name, LatLon place);
   [[noreturn]] void refuse_unknown(std::string_view name) const;
   void warn_of_full_cities(std::span<const Traffic> spans);
 
   Reading& reading_;
-  std::multimap<std::string, DemandMatrix::End> named_;  // Groups and gateways, by their names in lower case.
+  bool has_names_ = false;
+  std::multimap<std::string, Named> named_;               // By their caseless names.
   std::map<std::pair<double, double>, uint32_t> cities_;  // Groups, by latitude and longitude.
 };
 

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <clocale>
+#include <cwctype>
 #include <numeric>
 #include <vector>
 
@@ -36,6 +39,16 @@ std::string lower_case(std::string_view text) {
     if (letter >= 'A' && letter <= 'Z') letter = static_cast<char>(letter - 'A' + 'a');
   }
   return lower;
+}
+
+// By way of the capital, which some small letters share.
+std::string caseless(std::string_view utf8) {
+  static const locale_t unicode = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  if (unicode == nullptr) return lower_case(utf8);
+  std::wstring letters = boost::locale::conv::utf_to_utf<wchar_t>(std::string{utf8});
+  for (wchar_t& letter : letters)
+    letter = static_cast<wchar_t>(towlower_l(towupper_l(static_cast<wint_t>(letter), unicode), unicode));
+  return boost::locale::conv::utf_to_utf<char>(letters);
 }
 
 std::string suggest(std::string_view word, std::span<const std::string_view> choices) {

@@ -14,9 +14,7 @@ Nanos median_step(std::span<const Sample> column) {
   if (column.size() < 2) return Nanos{0};
   std::vector<Nanos> steps;
   for (size_t at = 1; at < column.size(); ++at) steps.push_back(step_between(column[at - 1], column[at]));
-  const auto middle = steps.begin() + (std::ssize(steps) - 1) / 2;
-  std::ranges::nth_element(steps, middle);
-  return *middle;
+  return median_of(std::move(steps));
 }
 
 bool keeps_step(std::span<const Sample> column, Nanos step) {
@@ -50,6 +48,12 @@ void join_holes(std::vector<Hole>& holes) {
 }
 
 std::string told_holes(const Hole& longest, size_t count) {
+  if (longest.loss_of_pause) {
+    return fmt::format(
+        R"(no ping was sent for {:g} s after line {}; avoid that with trace_offset, or set trace_holes = "outage" )"
+        R"(to give it the log's median delay and share of loss, or "hold" for the delay alone)",
+        to_seconds(longest.end - longest.start), longest.line);
+  }
   return fmt::format(
       R"(its rows come every {:g} s, but leave {}, of {:g} s after line {}; set trace_holes = "outage" if the )"
       R"(link was down, or "hold" to keep the row before)",
@@ -71,7 +75,7 @@ StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const
   };
   for (const Hole& hole : holes) {
     copy_until(RunTime{hole.start});
-    series.add(hole.start, 1);
+    series.add(hole.start, hole.loss_of_pause.value_or(1));
     time = hole.is_last ? kNever : RunTime{hole.end};
   }
   copy_until(kNever);

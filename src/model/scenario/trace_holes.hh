@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,6 +17,8 @@ struct Hole {
   size_t line = 0;               // Of the row before it.
   bool is_last = false;          // No value comes after it, so it holds as a last row does.
   bool is_in_steady_log = true;  // Only for migration_holes.hh.
+  // Only if no ping was sent in it: the share that each direction then loses.
+  std::optional<double> loss_of_pause;
 
   bool operator==(const Hole&) const = default;
 };
@@ -26,6 +29,14 @@ struct Sample {
   size_t line = 0;
   std::optional<int64_t> number;  // All of a column's have one, and then they rise, or none has.
 };
+
+// The lower one, of at least one value.
+template <typename Value>
+Value median_of(std::vector<Value> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
 
 // From one value to the next, or from one number to the next.
 Nanos step_between(const Sample& before, const Sample& after);
@@ -42,7 +53,7 @@ void join_holes(std::vector<Hole>& holes);
 // With their remedy.
 std::string told_holes(const Hole& longest, size_t count);
 
-// `loss`, with every packet lost in each hole. If it is empty, `untraced` holds between them.
+// `loss`, with every packet lost in each hole but a pause. If it is empty, `untraced` holds between them.
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes);
 
 }  // namespace skein

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "base/errors.hh"
+#include "base/text.hh"
 #include "model/scenario/file_start.hh"
 #include "model/scenario/migration_holes.hh"
+#include "model/scenario/migration_pings.hh"
 
 namespace skein {
 namespace {
@@ -43,6 +45,10 @@ void count_from_first_ping(SentPings& sent, const LogRows& rows, BothWays& trace
   const Nanos first = sent.answered.front().time - sent.lost_first * median_step(samples_of(sent.answered));
   if (first >= Nanos{0} || !trace.dates || !rows.others.empty()) return;
   for (Ping& ping : sent.answered) ping.time -= first;
+  for (Hole& pause : sent.pauses) {
+    pause.start -= first;
+    pause.end -= first;
+  }
   trace.dates->first += first;
 }
 
@@ -70,6 +76,20 @@ void refuse_holes(const BothWays& trace, Nanos from, Nanos to) {
     throw InputError(fmt::format("{}: {}", trace.file_name, told_holes(*longest, count)));
 }
 
+void warn_of_pauses(Reading& reading, const BothWays& trace, Nanos from, Nanos to) {
+  std::vector<std::string> lines;
+  Nanos total{0};
+  for (const Hole& hole : *trace.holes) {
+    if (!hole.loss_of_pause || hole.end <= from || hole.start >= to) continue;
+    lines.push_back(fmt::to_string(hole.line));
+    total += hole.end - hole.start;
+  }
+  if (lines.empty()) return;
+  reading.warn(fmt::format(
+      "{}: no ping was sent for {:g} s (after lines {}), so the link has the log's median delay there",
+      trace.file_name, to_seconds(total), first_few(lines)));
+}
+
 }  // namespace
 
 LogKeys read_log_keys(const Reading& reading, Section& section) {
@@ -89,14 +109,18 @@ LogKeys read_log_keys(const Reading& reading, Section& section) {
 }
 
 bool LogRows::is_log(const BothWays& trace) const {
-  return count > kMostRowsOfSchedule || trace.dates || (!pings.empty() && pings.front().number);
+  const std::vector<Ping>& rows = pings.front().rows;
+  return count > kMostRowsOfSchedule || trace.dates || (!rows.empty() && rows.front().number);
 }
 
-void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothWays& trace) {
+void read_as_log(InputFile& file, LogRows rows, const LogKeys& keys, BothWays& trace) {
   trace.is_log = rows.is_log(trace);
   const bool is_plain = !trace.is_log && keys.times == PingTimes::kUnstated;
-  Nanos quiet = rows.pings.empty() ? Nanos{0} : rows.last.time - rows.pings.back().time;
-  SentPings sent = as_sent(file, std::move(rows.pings), is_plain ? PingTimes::kSending : keys.times);
+  std::vector<Ping>& pings = rows.pings.back().rows;
+  Nanos quiet = pings.empty() ? Nanos{0} : rows.last.time - pings.back().time;
+  const PingTimes times = is_plain ? PingTimes::kSending : keys.times;
+  SentPings sent = file.follows(Rule::kProbes) ? as_sent(file, std::move(rows.pings), times)
+                                               : earlier_as_sent(file, std::move(pings), times);
   const bool has_pings = !sent.answered.empty();
   if (!has_pings && keys.times != PingTimes::kUnstated)
     throw InputError(
@@ -136,6 +160,8 @@ void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothW
   const auto next_due = ends.upper_bound(latest);
   if (trace.end) trace.period = next_due == ends.end() ? latest + Nanos{1} : *next_due;
   join_holes(holes);
+  std::ranges::copy(sent.pauses, std::back_inserter(holes));
+  std::ranges::stable_sort(holes, {}, &Hole::start);
   trace.holes = std::make_shared<const std::vector<Hole>>(std::move(holes));
 }
 
@@ -165,6 +191,7 @@ void cover_run(Reading& reading, Section& section, const DrawnTime& offset, Both
       refuse_holes(trace, from, to);
     }
   }
+  if (trace.holes) warn_of_pauses(reading, trace, from, to);
   if (end == FileEnd::kUnstated && trace.end && to > trace.end->overdue)
     reject_early_end(reading, trace.file_name, "trace_end", trace.end->time, to);
 }

@@ -22,14 +22,14 @@ LogKeys read_log_keys(const Reading& reading, Section& section);
 struct LogRows {
   Sample first, last;
   size_t count = 0;
-  std::vector<Ping> pings;
+  std::vector<PingRun> pings{1};            // A table has one.
   std::vector<std::vector<Sample>> others;  // Each column of rates or losses.
 
   bool is_log(const BothWays& trace) const;
 };
 
 // Gives `trace` its end, its holes, and its delays from when they were sent. Throws InputError.
-void read_as_log(const InputFile& file, LogRows rows, const LogKeys& keys, BothWays& trace);
+void read_as_log(InputFile& file, LogRows rows, const LogKeys& keys, BothWays& trace);
 
 // Reads `trace_end`, and refuses a log with no answer for some part of the run. `offset` is where that
 // starts.

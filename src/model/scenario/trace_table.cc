@@ -11,6 +11,8 @@
 #include "base/text.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/migration_holes.hh"
+#include "model/scenario/migration_pings.hh"
+#include "model/scenario/ping_output.hh"
 #include "model/scenario/timed_table.hh"
 
 namespace skein {
@@ -145,7 +147,7 @@ class TraceRows {
     } else if (as_stated_ && !text.empty()) {
       table_.fail(fmt::format("{} is not a sequence number; write a whole number", excerpt(text)));
     }
-    if (ping.number || ping.is_answered()) log_.pings.push_back(ping);
+    if (ping.number || ping.is_answered()) log_.pings.front().rows.push_back(ping);
   }
 
   void note_earlier_row(std::span<const TraceLane> lanes, uint8_t filled) {
@@ -295,28 +297,56 @@ class TraceRows {
   bool has_round_trip_ = false;  // In this row.
 };
 
-BothWays trace_of_pings(const InputFile& file, std::vector<Ping> pings, LogKeys keys) {
+BothWays trace_of_pings(InputFile& file, std::vector<PingRun> runs, LogKeys keys) {
   if (keys.times == PingTimes::kSending)
     throw InputError(fmt::format("{}: ping -D gives times of arrival; remove trace_times", file.name));
-  if (std::ranges::none_of(pings, &Ping::is_answered))
-    throw InputError(fmt::format("{}: no ping was answered, so it has no delay to follow", file.name));
   keys.times = PingTimes::kArrival;
+  LogRows log{.pings = std::move(runs)};
+  Nanos origin{0};
+  bool has_replies = false;
+  for (PingRun& run : log.pings) {
+    for (Ping& ping : run.rows) {
+      if (log.count == 0) origin = ping.time;
+      ping.time -= origin;
+      if (log.count++ == 0) log.first = ping;
+      log.last = ping;
+      has_replies = has_replies || ping.is_answered();
+    }
+  }
+  if (!has_replies)
+    throw InputError(fmt::format("{}: no ping was answered, so it has no delay to follow", file.name));
   BothWays trace;
-  const Nanos origin = pings.front().time;
-  trace.dates = {OrbitTime{origin}, OrbitTime{pings.back().time}, true};
-  for (Ping& ping : pings) ping.time -= origin;
-  const Sample first = pings.front(), last = pings.back();
-  read_as_log(file, {first, last, pings.size(), std::move(pings)}, keys, trace);
+  trace.dates = {OrbitTime{origin}, OrbitTime{origin + log.last.time}, true};
+  read_as_log(file, std::move(log), keys, trace);
   return trace;
+}
+
+BothWays read_log_or_table(InputFile& file, Untraced up, Untraced down, const LogKeys& keys) {
+  std::optional<std::vector<PingRun>> runs;
+  if (file.follows(Rule::kLogsAsStated))
+    runs = file.follows(Rule::kProbes) ? read_ping_output(file) : read_earlier_ping_output(file);
+  return runs ? trace_of_pings(file, std::move(*runs), keys) : TraceRows{file}.read(up, down, keys);
+}
+
+// Whether Rule::kProbes would give a file that is read without it other holes or another length.
+bool has_other_probes(InputFile file, Untraced up, Untraced down, const LogKeys& keys,
+                      const BothWays& trace) {
+  file.waivers.rules.erase(Rule::kProbes);
+  try {
+    const BothWays present = read_log_or_table(file, up, down, keys);
+    return present.period != trace.period || *present.holes != *trace.holes;
+  } catch (const InputError&) {
+    return true;
+  }
 }
 
 }  // namespace
 
 BothWays parse_trace(InputFile& file, Untraced up, Untraced down, const LogKeys& keys) {
-  std::optional<std::vector<Ping>> pings =
-      file.follows(Rule::kLogsAsStated) ? read_ping_output(file) : std::nullopt;
-  BothWays trace =
-      pings ? trace_of_pings(file, std::move(*pings), keys) : TraceRows{file}.read(up, down, keys);
+  BothWays trace = read_log_or_table(file, up, down, keys);
+  if (file.follows(Rule::kLogsAsStated) && !file.follows(Rule::kProbes) &&
+      has_other_probes(file, up, down, keys, trace))
+    file.applies(Rule::kProbes);
   if (keys.holes == LogKeys::Holes::kOutage) {
     trace.up.loss = with_outages(trace.up.loss, up.loss, *trace.holes);
     trace.down.loss = with_outages(trace.down.loss, down.loss, *trace.holes);

@@ -44,8 +44,7 @@ struct Pings {
   }
 
   std::string text(bool is_table, bool with_unanswered) const {
-    std::string text =
-        is_table ? "time_us,icmp_seq,rtt_us\n" : "PING 10.0.0.1 (10.0.0.1) 56(84) bytes of data.\n";
+    std::string text = is_table ? "time_us,icmp_seq,rtt_us\n" : "";
     for (const auto& [us, number, trip_us] : lines) {
       if (trip_us == 0 && !with_unanswered) continue;
       const std::string stamp = fmt::format("[{}.{:06}]", us / 1'000'000, us % 1'000'000);
@@ -122,7 +121,10 @@ TEST(PingLog, AnOutageMayOutlastHalfOfTheNumbersButARestartIsNone) {
               FieldsAre(1, RunTime{30ms}, RunTime{500s}));
   for (const int last : {3, 200, 40'000}) {
     const std::string first_run = replies({{0, last - 2}, {0.01, last - 1}, {0.02, last}});
-    EXPECT_THAT(refusal(kOutages, first_run + replies({{5, 1}, {5.01, 2}})), HasSubstr("f:4: the sequence"));
+    const std::string text = first_run + replies({{0.1, 1}, {0.11, 2}});
+    const LinkTrace link = endpoint_with(kOutages + "trace_end = 'repeat'", text).up_trace;
+    EXPECT_TRUE(link.loss.empty());
+    EXPECT_THAT(refusal(kOutages, text), HasSubstr("ends at 0.12 s"));
   }
 }
 

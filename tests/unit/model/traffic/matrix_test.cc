@@ -49,7 +49,7 @@ TEST(Matrix, NamesTheCauseOfARefusal) {
       {"{\"few_many\": 5}", "is JSON"},
       {head + "few,Tokio,5,,\n", "did you mean \"Tokyo\"?"},
       {head + "few,S\xe3o Paulo,5,,\n", "save the file as UTF-8"},
-      {head + "few,laptop,5,,\n", "is an endpoint"},
+      {head + "few,laptop,5,,\n", "is the endpoint"},
       {head + "few,,5,,\n", "nothing under \"to\""},
       {head + "few,many,,,\n", "has no rate"},
       {head + "few,many,-1,,\n", "is not from 0 bit/s"},
@@ -67,6 +67,22 @@ TEST(Matrix, NamesTheCauseOfARefusal) {
   for (int second = 0; second < 4000; ++second)
     spans += fmt::format("few,many,5,{},{}\n", second, second + 1);
   EXPECT_THAT(refusal_of([&] { with_matrix(spans); }), HasSubstr("round the times"));
+}
+
+TEST(Matrix, ANameMeansOneThing) {
+  const auto to = [](const std::string& name, std::vector<std::string> sets) {
+    return with_matrix("from,to,rate_mbps\nmany," + name + ",1\n", "", {std::move(sets)});
+  };
+  const std::string london = "endpoints.0.name=london";
+  for (const char* const name : {"london", "London"}) {
+    EXPECT_THAT(refusal_of([&] { to(name, {london}); }), HasSubstr(R"(is the endpoint "london")"));
+    EXPECT_THAT(refusal_of([&] { to(name, {"endpoints.0.count=2", london}); }), HasSubstr("is the endpoint"));
+  }
+  EXPECT_EQ(to("\"London, United Kingdom\"", {london}).terminal_groups.size(), 3U);
+  EXPECT_THAT(refusal_of([&] { to("Few", {"gateways.0.name=Few"}); }),
+              HasSubstr(R"(could be the group "few" or the gateway "Few")"));
+  EXPECT_EQ(to("Zürich", {"gateways.0.name=ZÜRICH"}).terminal_groups.size(), 2U);
+  EXPECT_EQ(to("SÃO PAULO", {}).terminal_groups.size(), 3U);
 }
 
 TEST(Matrix, WarnsOfAnUnusedColumnAndOfACityThatItsLinkHoldsBack) {
