@@ -64,15 +64,17 @@ bool Transit::append(HostId to, std::string& frame) {
   const std::lock_guard lock{peer.mutex};
   while (!peer.outgoing.empty() && frame.size() < kFullFrame) {
     QueueState& next = peer.outgoing.front();
-    if (next.bytes.size() > kFullFrame) {
+    if (next.bytes.size() - peer.bytes_sent > kFullFrame) {
       append_queue({.cargo = next.cargo,
                     .of = next.of,
+                    .epoch = next.epoch,
                     .number = next.number,
-                    .bytes = next.bytes.substr(0, kFullFrame),
+                    .bytes = next.bytes.substr(peer.bytes_sent, kFullFrame),
                     .goes_on = true},
                    frame);
-      next.bytes.erase(0, kFullFrame);
+      peer.bytes_sent += kFullFrame;
     } else {
+      next.bytes.erase(0, std::exchange(peer.bytes_sent, 0));
       append_queue(next, frame);
       peer.outgoing.pop_front();
     }

@@ -47,6 +47,7 @@ class Transit {
     std::string first_bytes;  // Of the queue that it sends next. `arrivals_mutex_` guards them.
     std::mutex mutex;         // Guards the rest.
     std::deque<QueueState> outgoing;
+    size_t bytes_sent = 0;  // Of the first of those.
     bool is_lost = false;
   };
   struct Arrivals {

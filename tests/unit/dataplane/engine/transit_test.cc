@@ -67,6 +67,24 @@ TEST_F(Transits, CarryAQueueThatIsLargerThanAFrame) {
   EXPECT_EQ(queues[1].bytes, "short");
 }
 
+TEST_F(Transits, CarryQueuesOfAnySizeAfterEarlierShipmentsAreClosed) {
+  uint32_t epoch = 0;
+  for (const Cargo cargo : {Cargo::kUplinks, Cargo::kMoves, Cargo::kDownlinks}) {
+    for (const size_t size : {size_t{1}, kFullFrame - 1, kFullFrame, kFullFrame + 1, 2 * kFullFrame,
+                              2 * kFullFrame + 1, 17 * kFullFrame}) {
+      std::string bytes;
+      for (int number = 0; bytes.size() < size; ++number) bytes += std::to_string(number);
+      bytes.resize(size);
+      send(Transit::Queues(2, {.cargo = cargo, .epoch = ++epoch, .bytes = bytes}));
+      if (cargo != Cargo::kDownlinks) giver_.close(only(kTaker), cargo, network_.epoch_start(epoch + 1));
+      while (!carry()) continue;
+      const Transit::Queues queues = taker_.take(cargo, epoch);
+      ASSERT_EQ(queues.size(), 2U) << size;
+      EXPECT_TRUE(queues[0].bytes == bytes && queues[1].bytes == bytes) << size;
+    }
+  }
+}
+
 TEST_F(Transits, WaitForEachGiverUntilItIsLost) {
   taker_.lose(kThird);
   EXPECT_FALSE(taker_.has_come(only(kGiver) | only(kThird), Cargo::kUplinks, kSlotStart));
