@@ -94,7 +94,9 @@ void LongQueue::send_first(EpochCursor& cursor, RunTime since) {
   Entry& first = entries_.front();
   if (first.turn >= now()) return;
   first.has_begun = !first.waits_in_vain;
-  AccessLink{cursor, terminal_, direction_, since}.skip_stages(first.turn, first_left_, now());
+  double left = first_left_;
+  AccessLink{cursor, terminal_, direction_, since}.skip_stages(first.turn, left, now());
+  if (left > 0) first_left_ = left;  // Or else a host was lost, and time_again() follows.
 }
 
 void LongQueue::time_again(EpochCursor& cursor) {
@@ -121,8 +123,13 @@ void LongQueue::time_again(EpochCursor& cursor) {
     }
     const bool has_room =
         entry.waits_in_vain && is_sure(network.epoch_start(network.epoch_at(entry.takes_link_until)));
+    // The loss of a host changes the sky at once, and a link that it frees cannot have sent in the past.
     const auto charge = [&] {
-      return link.charge_again(after_last_.queue.busy_until, entry.enters, left, entry.has_begun);
+      TickTime& busy_until = after_last_.queue.busy_until;
+      const auto sent = link.charge_again(busy_until, entry.enters, left, entry.has_begun);
+      if (!sent || *sent >= now()) return sent;
+      busy_until = now();
+      return link.charge_again(busy_until, entry.enters, left, entry.has_begun);
     };
     if (entry.time(link, after_last_, left, charge) || !entry.wait_in_vain(link)) continue;
     if (!has_room) cut.add_waiting(network, entry.takes_link_until, left);
