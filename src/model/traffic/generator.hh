@@ -61,9 +61,7 @@ class Generator {
   struct Stream {
     Stream(Sources given, bool whole);
 
-    Rounds::Pace pace_of(const Flow& flow) const {
-      return {sources.peak_packets_per_s(flow), sources.periods(flow)};
-    }
+    Rounds::Pace pace_of(const Flow& flow) const { return {sources.drawn_peak(flow), sources.periods(flow)}; }
 
     Sources sources;
     bool is_whole;  // It has the flows of Slot::whole_flows, and the other has the rest.

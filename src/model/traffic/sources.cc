@@ -11,15 +11,33 @@ FlowState first_birth_after(const Bursts& bursts, Bursts::Piece piece, RunTime t
   return FlowState::at_first_birth(piece);
 }
 
+// Rounding takes under 0.005% from a slower flow. A faster one always has pieces, since `on` is 1 ms or more.
+// Formats before 12 make up for nothing.
+double least_fast_peak(const Scenario& scenario) { return scenario.format >= 12 ? 1e7 : HUGE_VAL; }
+
+// If a share q of the gaps is over half a nanosecond, their mean after rounding is 1 + q^3 / (1 - q^2).
+double before_rounding(double peak) {
+  double low = peak, high = 16 * peak;
+  for (int round = 0; round < 32; ++round) {
+    const double middle = (low + high) / 2, q = portable_decay(middle / 2e9);
+    (1 + q * q * q / (1 - q * q) > 1e9 / peak ? low : high) = middle;
+  }
+  return low;
+}
+
 }  // namespace
 
 Sources::Sources(const Scenario& scenario, std::span<const Flow> flows, bool is_sampled)
-    : flows_(flows), key_(key_of(scenario.seed, Purpose::kBirths)) {
+    : flows_(flows), key_(key_of(scenario.seed, Purpose::kBirths)), fast_from_(least_fast_peak(scenario)) {
   for (const Traffic& traffic : scenario.traffic) {
     entries_.push_back({OnOff::of(traffic.on, traffic.off), traffic.start,
                         std::min(traffic.stop, RunTime{scenario.duration})});
     if (is_sampled && weight_of(scenario, traffic) != 1)
       entries_.back().periods.born_share = mean_packet_bytes(traffic) / mean_lump_bytes(scenario, traffic);
+  }
+  for (const Flow& flow : flows) {
+    if (const double peak = peak_packets_per_s(flow); peak > fast_from_ && !drawn_peaks_.contains(peak))
+      drawn_peaks_[peak] = before_rounding(peak);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -45,11 +46,9 @@ class Sources {
   Gaps law_of(const Flow& flow) const { return Gaps::of(flow.packets_per_s, entries_[flow.entry].periods); }
   // Those within its piece, if it has one.
   Gaps gaps(const Flow& flow, const FlowState& state) const {
-    return state.piece_end == kNever ? law_of(flow) : Gaps{1e9 / peak_packets_per_s(flow)};
+    return state.piece_end == kNever ? law_of(flow) : Gaps{1e9 / drawn_peak(flow)};
   }
-  Bursts bursts_of(const Flow& flow) const {
-    return Bursts::at_peak(peak_packets_per_s(flow), periods(flow));
-  }
+  Bursts bursts_of(const Flow& flow) const { return Bursts::at_peak(drawn_peak(flow), periods(flow)); }
   // Bursts::Piece::counter of the piece that a flow is in when it has this counter.
   uint64_t piece_counter(uint32_t flow_number, uint64_t counter) const {
     const uint64_t key = key_of(key_, flow_number), draws = (counter - key) * kInverseStep;
@@ -60,6 +59,11 @@ class Sources {
   // A flow's rate while it is on.
   double peak_packets_per_s(const Flow& flow) const {
     return flow.packets_per_s * entries_[flow.entry].periods.peak_over_mean;
+  }
+  // The rate whose gaps give that one, once they are rounded to whole nanoseconds and none is 0.
+  double drawn_peak(const Flow& flow) const {
+    const double peak = peak_packets_per_s(flow);
+    return peak <= fast_from_ ? peak : drawn_peaks_.at(peak);
   }
 
  private:
@@ -83,6 +87,8 @@ class Sources {
   std::span<const Flow> flows_;
   std::vector<Entry> entries_;
   uint64_t key_;
+  double fast_from_;
+  std::map<double, double> drawn_peaks_;  // For the flows that are faster.
 };
 
 }  // namespace skein

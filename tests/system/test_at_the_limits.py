@@ -1,0 +1,63 @@
+"""Queues and flows at the largest sizes that a scenario allows. No clock is read."""
+
+import pytest
+from support.offline import SHELL
+from support.scenario import scenario
+
+
+def synthetic(skein, settings, hosts):
+    return skein.run(settings, "--offline", "--hosts", hosts).summary["synthetic"]
+
+
+@pytest.mark.parametrize("ends", [("u", "gateway"), ("gateway", "u")], ids=["up", "down"])
+def test_a_queue_of_several_frames_is_handed_to_another_host(skein, ends):
+    settings = scenario(
+        duration="2 s",
+        time={"dilation": 100},
+        shells=[SHELL],
+        handover={"policy": "highest"},
+        terminal={"up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s", "queue": "1500 ms"},
+        endpoints=[],
+        gateways=[{"name": "g", "lat": 48, "lon": 8}],
+        terminals=[{"name": "u", "count": 8, "lat_range": [-50, 50]}],
+        traffic=[{"from": ends[0], "to": ends[1], "rate": "400 Mbit/s", "size": "64 B", "zipf": 0}],
+    )
+    assert synthetic(skein, settings, 3) == synthetic(skein, settings, 1)
+
+
+@pytest.mark.parametrize("epoch", ["10 ms", "50 ms"])
+@pytest.mark.parametrize("ends", [("u", "gateway"), ("gateway", "u")], ids=["up", "down"])
+def test_the_loss_of_a_host_ends_an_outage_that_has_held_packets(skein, ends, epoch):
+    """Each outage lasts a whole slot, so the queues wait until their terminals have no satellite."""
+    planes = [f"s/{plane}/{place}" for plane in range(7) for place in range(15)]
+    settings = scenario(
+        duration="1500 ms",
+        time={"dilation": 100, "epoch": epoch},
+        shells=[{"name": "s", "altitude": "600 km", "inclination": 87, "planes": 20, "per_plane": 15}],
+        handover={"outage": "150 ms", "during_outage": "hold", "outage_every_slot": True},
+        endpoints=[],
+        gateways=[{"name": "g", "lat": 48, "lon": 8}],
+        terminals=[{"name": "u", "count": 100, "lat_range": [-50, 50]}],
+        traffic=[{"from": ends[0], "to": ends[1], "rate": "5 Mbit/s", "zipf": 0}],
+        changes=[{"known": "1 s", "until": "1300 ms", "by": "the loss of h1", "satellites": planes}],
+    )
+    assert synthetic(skein, settings, 3) == synthetic(skein, settings, 1)
+
+
+@pytest.mark.parametrize("gbps, bursts", [(20, {}), (100, {}), (400, {}), (512, {}), (200, {"off": "1 ms"})])
+def test_one_flow_offers_its_rate_up_to_a_packet_a_nanosecond(skein, gbps, bursts):
+    def offered(**flow):
+        settings = scenario(
+            duration="10 ms",
+            time={"epoch": "1 ms"},
+            endpoints=[],
+            gateways=[{"name": "g", "lat": 48, "lon": 8}],
+            terminals=[{"name": "u", "count": 1, "lat": 47, "lon": 7}],
+            traffic=[{"from": "u", "to": "gateway", "size": "64 B", "stop": "1 ms", **flow}],
+        )
+        return synthetic(skein, settings, 1)["offered"]
+
+    # It is all but sure to be on throughout.
+    periods = {"on": "1 h", **bursts} if bursts else {}
+    expected = gbps * 1e9 / 512 * 0.001
+    assert abs(offered(rate=f"{gbps} Gbit/s", **periods) - expected) < 4 * expected**0.5
