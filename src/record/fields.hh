@@ -11,14 +11,14 @@ namespace skein {
 
 inline auto fields(Entry& r) {
   return std::tie(r.id, r.from, r.to, r.protocol, r.src_port, r.dst_port, r.bytes, r.sent, r.ttl, r.lag,
-                  r.fragment, r.ecn, r.too_big, r.traffic_class);
+                  r.fragment, r.ecn, r.too_big, r.traffic_class, r.tie);
 }
 inline auto fields(Ending& r) {
   Entry& e = r.entry;
   return std::tie(e.id, e.from, e.to, e.protocol, e.src_port, e.dst_port, e.bytes, e.sent, r.fate, r.detail,
                   r.node, r.due, r.released, r.hops, r.propagation, r.wait, e.ttl, e.lag, r.jitter, r.slip,
                   r.bucket_to, e.fragment, e.ecn, e.too_big, r.joined, r.over_trace, r.drop_rule,
-                  e.traffic_class, r.delivered_class, r.is_rough);
+                  e.traffic_class, r.delivered_class, r.is_rough, e.tie);
 }
 inline auto fields(Hop& r) {
   return std::tie(r.id, r.hop, r.from, r.to, r.epoch, r.arrived, r.left, r.delay);

@@ -40,6 +40,9 @@ struct Entry {
   uint16_t bytes = 0;
   RunTime sent{};
   uint8_t ttl = 0;  // As sent.
+  // Differs among the packets that have one `from` and one `sent`, so that each has its own draws. It is
+  // always 0 before part format 10.
+  uint32_t tie = 0;
   // It entered at `sent`, the edge's watermark, this long after the kernel had stamped it.
   Nanos lag{0};
   bool fragment = false;  // The first one too.

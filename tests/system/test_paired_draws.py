@@ -69,3 +69,34 @@ def test_outages_do_not_depend_on_the_length_of_an_epoch(skein):
         return [row["outage_ns"] for row in skein.run(settings, "--offline").table("handovers")]
 
     assert outages("10 ms") == outages("20 ms") != []
+
+
+def crowd(**link):
+    """`a` and `b` send to `c`, whose link has these keys."""
+    terminal = {"up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
+    return world(
+        endpoints=[{"name": name, **PLACE, **(link if name == "c" else {})} for name in "abc"] + [SERVER],
+        terminal=terminal,
+    )
+
+
+@pytest.mark.parametrize(
+    "cause, ends",
+    [("loss", ("ac", "bc")), ("loss", ("ca", "cv")), ("trace", ("ac", "bc")), ("cell", ("ac", "bc"))],
+)
+def test_packets_of_one_instant_do_not_share_a_draw(skein, cause, ends):
+    (skein.folder / "lossy.csv").write_text("time_s,loss\n0,0.3\n2,0.3\n")
+    settings = crowd(**({"trace": "lossy.csv"} if cause == "trace" else {"loss": "30 %"}))
+    if cause == "cell":
+        settings["cells"] = [
+            {"name": "cell", "members": ["c"], "down_rate": "1 Gbit/s", "up_rate": "1 Gbit/s"}
+        ]
+    packets = [(at, *pair, 100) for at in range(0, 1000 * MS, 10 * MS) for _ in range(10) for pair in ends]
+    result = send(skein, settings, packets)
+    for pair in ends:
+        lost = [
+            row["fate"] != "delivered" for row in result.packets if (row["from"], row["to"]) == tuple(pair)
+        ]
+        assert sum(lost) == pytest.approx(300, abs=60)
+        assert sum(one and other for one, other in zip(lost, lost[1:])) == pytest.approx(90, abs=40)
+    assert skein("replay", "last", "--json").json()["identical"]

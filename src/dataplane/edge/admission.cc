@@ -44,6 +44,8 @@ RealHandle Admission::admit_answer(const RealPacket& expired, RunTime answered) 
 
   Entry entry = describe_entry(network_, expired.node, bytes, bytes.size(), answered);
   if (is_fleet(entry.to)) entry.to = expired.entry.from;
+  // Any thread may answer for a router, so its messages cannot be counted in order.
+  entry.tie = static_cast<uint32_t>(index_of(expired.entry.id));
   RealHandle answer = admit(entry, bytes);
   if (!answer) return nullptr;
   answer->node = expired.node;

@@ -39,7 +39,8 @@ class EndpointHop {
   Recorder& recorder_;
   uint32_t endpoint_;
   Direction direction_;
-  uint64_t last_key_ = 0, repeats_ = 0;  // To tell apart packets that were sent at one instant.
+  // Results before part format 10 have no Entry::tie. Their runs counted equal keys that came in a row.
+  uint64_t last_key_ = 0, repeats_ = 0;
   std::unordered_map<NodeId, RunTime> last_traced_arrival_;  // By sender.
 };
 

@@ -65,6 +65,8 @@ class SpareWindows {
   std::vector<Window> spare_;
 };
 
+bool has_ties(const RunHeader& header) { return header.format >= 10; }
+
 void append_packet(std::string& rows, const RunHeader& header, const Cells& cells, const Ending& packet,
                    const Ending* exact) {
   const bool has_other_fate = exact && !has_same_fate(packet, *exact);
@@ -86,6 +88,10 @@ void append_packet(std::string& rows, const RunHeader& header, const Cells& cell
       if_recorded(exact && !has_other_fate ? std::optional(packet.due - exact->due) : std::nullopt),
       has_other_fate ? name_of(exact->fate) : std::string_view{}, name_of(packet.drop_rule),
       dscp_of(entry.traffic_class), dscp_of(packet.delivered_class), ecn_of(packet.delivered_class));
+  if (has_ties(header)) {
+    rows.back() = ',';
+    append_row(rows, entry.tie);
+  }
   if (header.background.has_lead()) rows.replace(rows.size() - 1, 1, packet.is_rough ? ",1\n" : ",0\n");
 }
 
@@ -138,14 +144,16 @@ void add(PacketTally& sum, const PacketTally& later) {
 // Writes packets.csv and flows.csv window by window, and delays.csv at the end.
 class PacketFiles {
  public:
-  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Flows no_flows, bool has_lead)
+  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Flows no_flows,
+              const RunHeader& header)
       : cells_(cells),
         packets_(folder / "packets.csv"),
         flows_(folder / "flows.csv"),
         delays_(folder / "delays.csv"),
         open_flows_(std::move(no_flows)) {
     packets_.write(kHeading);
-    packets_.write(has_lead ? ",rough\n" : "\n");
+    packets_.write(has_ties(header) ? ",tie" : "");
+    packets_.write(header.background.has_lead() ? ",rough\n" : "\n");
     flows_.write(Flows::kHeading);
   }
 
@@ -215,8 +223,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   PacketTally tally = none;
   ErrorHistogram errors;
   std::optional<PacketFiles> files;
-  if (folder != nullptr)
-    files.emplace(*folder, cells, Flows(interval, header.format), header.background.has_lead());
+  if (folder != nullptr) files.emplace(*folder, cells, Flows(interval, header.format), header);
   const auto take = [&](Window window) {
     add(tally, window.tally);
     for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;

@@ -9,6 +9,7 @@
 #include "base/errors.hh"
 #include "base/files.hh"
 #include "model/topology/fleets.hh"
+#include "record/ties.hh"
 #include "results/replay/entry_file.hh"
 
 namespace skein {
@@ -26,18 +27,19 @@ class PacketList {
     const RunTime sent = run_time(whole(kSent, 0, network_.scenario().duration.count() - 1));
     if (sent < std::exchange(last_sent_, sent)) reader_.fail("the rows must be in order of sent_ns");
     const auto ecn = static_cast<uint8_t>(whole(kEcn, 0, 3, 0));
-    const Entry entry{.id = packet_id(HostId{0}, ++rows_),
-                      .from = endpoint(kFrom),
-                      .to = endpoint(kTo),
-                      .protocol = static_cast<uint8_t>(whole(kProtocol, 0, UINT8_MAX, kUdp)),
-                      .src_port = static_cast<uint16_t>(whole(kSrcPort, 0, UINT16_MAX, 0)),
-                      .dst_port = static_cast<uint16_t>(whole(kDstPort, 0, UINT16_MAX, 0)),
-                      .bytes = static_cast<uint16_t>(whole(kBytes, kIpHeaderBytes, UINT16_MAX)),
-                      .sent = sent,
-                      .ttl = static_cast<uint8_t>(whole(kTtl, 1, UINT8_MAX, kUsualTtl)),
-                      .ecn = ecn != 0,
-                      .traffic_class = traffic_class_of(static_cast<uint8_t>(whole(kDscp, 0, 63, 0)), ecn)};
+    Entry entry{.id = packet_id(HostId{0}, ++rows_),
+                .from = endpoint(kFrom),
+                .to = endpoint(kTo),
+                .protocol = static_cast<uint8_t>(whole(kProtocol, 0, UINT8_MAX, kUdp)),
+                .src_port = static_cast<uint16_t>(whole(kSrcPort, 0, UINT16_MAX, 0)),
+                .dst_port = static_cast<uint16_t>(whole(kDstPort, 0, UINT16_MAX, 0)),
+                .bytes = static_cast<uint16_t>(whole(kBytes, kIpHeaderBytes, UINT16_MAX)),
+                .sent = sent,
+                .ttl = static_cast<uint8_t>(whole(kTtl, 1, UINT8_MAX, kUsualTtl)),
+                .ecn = ecn != 0,
+                .traffic_class = traffic_class_of(static_cast<uint8_t>(whole(kDscp, 0, 63, 0)), ecn)};
     if (entry.from == entry.to) reader_.fail("a packet from an endpoint to itself never enters the network");
+    ties_.number(entry);
     return entry;
   }
 
@@ -77,6 +79,7 @@ class PacketList {
   InputFile file_;
   CsvReader reader_;
   RunTime last_sent_{};
+  Ties ties_;
   uint64_t rows_ = 0;
 };
 

@@ -46,7 +46,7 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
                                       "fate",     "detail",    "node",    "hops",      "propagation_ns",
                                       "wait_ns",  "jitter_ns", "bucket",  "bucket_to", "ttl",
                                       "lag_ns",   "slip_ns",   "ecn",     "fragment"},
-             {"dscp"}) {
+             {"dscp", "tie"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
   for (size_t fleet = 0; fleet < header.fleets.size(); ++fleet)
@@ -115,6 +115,7 @@ Entry PacketReader::Rows::entry() const {
       .bytes = number<uint16_t>("bytes"),
       .sent = run_time(table_.integer("sent_ns")),
       .ttl = number<uint8_t>("ttl"),
+      .tie = table_.has("tie") ? number<uint32_t>("tie") : 0,
       .lag = Nanos{table_.integer("lag_ns")},
       .fragment = number<uint8_t>("fragment") != 0,
       .ecn = ecn != 0,
