@@ -504,6 +504,60 @@ def test_a_forwarded_port_is_delivered_while_the_endpoint_asks_for_its_address(a
     assert ends_of_datagrams(skein, run) == ["no_route", "delivered", "delivered"]
 
 
+def add_nat_rules(skein, *rules):
+    chain = "add table inet own; add chain inet own ports { type nat hook prerouting priority -100; }"
+    on(skein, "a", "nft", "; ".join([chain, *(f"add rule inet own ports {rule}" for rule in rules)]))
+
+
+def datagrams_taken(skein, where):
+    counts = on(skein, where, "nstat", "-asz", "UdpNoPorts", "Udp6NoPorts").splitlines()[1:]
+    return sum(int(line.split()[1]) for line in counts)
+
+
+@pytest.mark.parametrize("down", ["tv ip link set eth0 down", "a ip link set lan.2 down"])
+def test_what_a_rule_leads_past_a_device_that_is_down_arrives(any_user, down):
+    skein = any_user
+    run = start(skein, {"a": {"devices": ["tv", "spare"]}}, hosts=1)
+    spare = ("udp sport 8 dnat ip to 10.16.0.3", "udp sport 8 dnat ip6 to fd00::10:3")
+    add_nat_rules(skein, *spare, "udp sport 9 redirect")
+    on(skein, *down.split())
+    for port in 7, 8, 8, 9, 7:
+        send(skein, "v", (port, 7000), ["10.16.0.2", "fd00::10:2"], 1)
+    assert [datagrams_taken(skein, where) for where in ("tv", "spare", "a")] == [0, 4, 2]
+    assert ends_of_datagrams(skein, run) == ["eth0_down"] * 2 + ["delivered"] * 6 + ["eth0_down"] * 2
+    assert skein("replay", "last", "--json", expect=FINISHED).json()["identical"]
+
+
+@pytest.mark.parametrize("nat", [False, True])
+@pytest.mark.parametrize(
+    "change, end",
+    [
+        ("link set eth0 up", "delivered"),
+        ("link set eth0 down", "eth0_down"),
+        ("link set eth0 mtu 1280", "eth0_mtu"),
+        ("address flush eth0", "no_route"),
+    ],
+)
+def test_the_first_packet_for_a_forwarded_port_is_judged_by_its_device(skein, change, end, nat):
+    run = start(skein, {"a": {"devices": ["tv", "phone"], "nat": nat}}, hosts=1)
+    add_nat_rules(skein, "udp dport 7000 dnat ip to 10.16.0.2", "udp dport 7000 dnat ip6 to fd00::10:2")
+    addresses = ["10.0.0.1", "fd00::1", *["10.16.0.3"] * (not nat)]
+    send(skein, "v", (7, 7000), addresses, 1400)
+    on(skein, "tv", "ip", *change.split())
+    for port in 8, 9, 9:
+        send(skein, "v", (port, 7000), addresses, 1400)
+    assert datagrams_taken(skein, "tv") == len(addresses) * (4 if end == "delivered" else 1)
+    assert ends_of_datagrams(skein, run) == ["delivered"] * len(addresses) + [end] * 3 * len(addresses)
+
+
+def test_every_fragment_for_a_forwarded_port_is_judged_by_its_device(skein):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    add_nat_rules(skein, "udp dport 7000 dnat ip to 10.16.0.2")
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    send(skein, "v", (7, 7000), ["10.0.0.1"], 4000)
+    assert [row["detail"] for row in finish(skein, run).packets if row["fragment"]] == ["eth0_down"] * 3
+
+
 def test_what_the_endpoint_deals_with_itself_is_delivered(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")

@@ -130,7 +130,6 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
   Router& router = routers_.emplace_back();
   router.endpoint = asked.endpoint;
-  router.has_nat = asked.has_nat;
   if (asked.devices.empty()) return;
   Channel::Message own = receive_step(*channel_);
   LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};

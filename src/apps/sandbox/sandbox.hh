@@ -90,7 +90,7 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // These eleven are for an endpoint's first link. Its cables have had at most so many places, from the
+  // These ten are for an endpoint's first link. Its cables have had at most so many places, from the
   // first.
   uint32_t count_cable_places(uint32_t station) const noexcept;
   // What the cable at that place on its LAN has reported of the interface at its far end, if there is one.
@@ -103,7 +103,6 @@ class Sandbox {
   // It counts as down while its port is.
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
   InterfaceState bridge_of(uint32_t station) const noexcept;
-  bool has_nat(uint32_t station) const noexcept { return routers_[station].has_nat; }
   // Its kernel's answer to a request of NETLINK_SOCK_DIAG, or its NAT's to one of NETLINK_NETFILTER. Empty if
   // there is none.
   std::string ask_of_sockets(uint32_t station, std::string_view request) const;
@@ -149,7 +148,6 @@ class Sandbox {
 
   struct Router {
     uint32_t endpoint = 0;
-    bool has_nat = false;
     std::vector<Probe> devices;
     std::vector<int> ports;               // Theirs.
     FileDescriptor sockets, connections;  // Under `asking_router_`.

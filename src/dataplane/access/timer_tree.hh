@@ -27,14 +27,6 @@ class TimerTree {
   }
 
   const Item& first() const { return items_[1]; }
-  // Gives `visit` each place whose time is by `time`, in order of place. It must not set any.
-  template <typename Visit>
-  void visit_due(RunTime time, const Visit& visit, size_t at = 1) const {
-    if (items_[at].time > time) return;
-    if (at >= leaves_) return visit(at - leaves_);
-    visit_due(time, visit, 2 * at);
-    visit_due(time, visit, 2 * at + 1);
-  }
 
  private:
   static bool is_sooner(const Item& a, const Item& b) { return a.time < b.time; }

@@ -1,13 +1,27 @@
 #include "dataplane/edge/device_gate.hh"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <algorithm>
 
 #include "dataplane/access/addresses.hh"
 
 namespace skein {
+namespace {
+
+// There is no news of sockets, connections or a firewall, so only a burst shares an answer about those.
+constexpr Nanos kBurst = std::chrono::milliseconds{1};
+
+// It replaces a closed connection with the same ports, which the kernel may still track.
+bool is_syn(const IpSummary& ip, std::string_view packet) {
+  return ip.protocol == IPPROTO_TCP && !ip.is_fragment && packet.size() >= ip.payload_at + sizeof(tcphdr) &&
+         (header_at<tcphdr>(packet, ip.payload_at).th_flags & (TH_SYN | TH_ACK)) == TH_SYN;
+}
+
+}  // namespace
 
 void DeviceGate::look_at_members() {
-  has_nat_ = sandbox_.has_nat(station_) && sandbox_.has_lan(station_);
   bridge_ = sandbox_.has_lan(station_) ? sandbox_.bridge_of(station_) : InterfaceState{.is_up = true};
   fits_all_ = bridge_.is_up ? SIZE_MAX : 0;
   for (size_t device = 0; device < sandbox_.count_devices(station_); ++device)
@@ -38,10 +52,14 @@ bool DeviceGate::has_altered_addresses_or_routes(IpVersion version) const {
   return false;
 }
 
-// There is no news of sockets or connections, so only a burst shares an answer about those. Nor is there any
-// of a machine that leaves from behind a cable.
+void DeviceGate::look_for_firewall(RunTime now) {
+  next_firewall_look_ = now + kBurst;
+  has_firewall_ = sandbox_.has_lan(station_) && has_firewall(sandbox_, station_);
+}
+
+// There is no news of a machine that leaves from behind a cable.
 void DeviceGate::forget_old_answers(RunTime now) {
-  constexpr Nanos kBurst = std::chrono::milliseconds{1}, kAskEvery = std::chrono::seconds{1};
+  constexpr Nanos kAskEvery = std::chrono::seconds{1};
   if (now >= connections_until_) {
     connections_until_ = now + kBurst;
     intercepted_.clear();
@@ -58,26 +76,25 @@ void DeviceGate::forget_old_answers(RunTime now) {
   });
 }
 
-// A packet of no connection may begin one, and an ICMP error goes by the packet that it quotes.
-IpAddress DeviceGate::tracked_receiver(const IpSummary& ip, std::string_view packet) {
-  std::string flow = flow_of(ip, packet);
-  if (const auto known = tracked_.find(flow); known != tracked_.end()) return known->second;
-  const std::optional<IpAddress> receiver = destination_after_nat(sandbox_, station_, ip, packet);
-  if (receiver && ip.may_be_answered) tracked_.emplace(std::move(flow), *receiver);
-  return receiver.value_or(ip.destination);
+// An ICMP error goes by the packet that it quotes.
+std::optional<IpAddress> DeviceGate::tracked_receiver(const IpSummary& ip, std::string_view packet) {
+  if (!ip.may_be_answered) return destination_after_nat(sandbox_, station_, ip, packet);
+  const auto [known, is_new] = tracked_.try_emplace(flow_of(ip, packet));
+  if (is_new) known->second = destination_after_nat(sandbox_, station_, ip, packet);
+  return known->second;
 }
 
-// The NAT joins fragments, so all go where the first does. One that comes before it waits in the endpoint.
-IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view packet) {
+// Tracking joins fragments, so all go where the first does. One that comes before it waits in the endpoint.
+std::optional<IpAddress> DeviceGate::receiver_behind_firewall(const IpSummary& ip, std::string_view packet) {
   constexpr size_t kMostRemembered = 256;
   if (ip.is_fragment && !ip.may_be_answered) {
     const auto first =
         std::find_if(first_fragments_.rbegin(), first_fragments_.rend(), [&](const FirstFragment& each) {
           return each.datagram_id == ip.datagram_id && each.source == ip.source;
         });
-    return first == first_fragments_.rend() ? ip.destination : first->receiver;
+    return first == first_fragments_.rend() ? std::nullopt : first->receiver;
   }
-  const IpAddress receiver = tracked_receiver(ip, packet);
+  const std::optional<IpAddress> receiver = tracked_receiver(ip, packet);
   if (ip.is_fragment) first_fragments_.push_back({ip.datagram_id, ip.source, receiver});
   if (first_fragments_.size() > kMostRemembered) first_fragments_.erase(first_fragments_.begin());
   return receiver;
@@ -112,31 +129,54 @@ const std::set<RouteTaken>& DeviceGate::possible_routes(const IpSummary& routed,
   return routes;
 }
 
-bool DeviceGate::goes_elsewhere(const IpSummary& ip, std::string_view packet) {
-  if (!is_for_lan(packet)) return false;
+bool DeviceGate::is_intercepted(const IpSummary& ip, std::string_view packet) {
   const auto [known, is_new] = intercepted_.try_emplace(flow_of(ip, packet));
-  if (is_new) known->second = is_intercepted(sandbox_, station_, ip, packet);
+  if (is_new) known->second = has_socket_at_destination(sandbox_, station_, ip);
   return known->second;
 }
 
-DeviceGate::Verdict DeviceGate::judge_by_receiver(std::string_view packet, RunTime now) {
+DeviceGate::Verdict DeviceGate::judge_afresh(std::string_view packet, RunTime now) {
   forget_old_answers(now);
   const std::optional<IpSummary> ip = summarise(packet);
   if (!ip) return {};
-  IpSummary routed = *ip;
-  if (!is_for_lan(packet)) routed.destination = receiver_behind_nat(*ip, packet);
-  if (!is_for_lan(packet) && routed.destination == ip->destination) return {};
+  std::optional<IpAddress> receiver = ip->destination;
+  if (has_firewall_) receiver = is_syn(*ip, packet) ? std::nullopt : receiver_behind_firewall(*ip, packet);
+  if (receiver) return judge_by_receiver(*ip, packet, *receiver, Stage::kKnown, now);
+  Verdict verdict = judge_by_receiver(*ip, packet, ip->destination, Stage::kNew, now);
+  verdict.is_provisional = !verdict.search || verdict.refusal == Detail::kNone;
+  return verdict;
+}
+
+bool DeviceGate::review(std::string_view packet, Verdict& verdict, RunTime now) {
+  if (std::exchange(last_review_, now) != now) {
+    heed(sandbox_.interfaces_version());
+    connections_until_ = now;
+    forget_old_answers(now);
+  }
+  const std::optional<IpSummary> ip = summarise(packet);
+  const std::optional<IpAddress> receiver = ip ? receiver_behind_firewall(*ip, packet) : std::nullopt;
+  if (!ip || !receiver) return false;
+  if (receiver != ip->destination) verdict = judge_by_receiver(*ip, packet, *receiver, Stage::kTaken, now);
+  return true;
+}
+
+DeviceGate::Verdict DeviceGate::judge_by_receiver(const IpSummary& ip, std::string_view packet,
+                                                  const IpAddress& receiver, Stage stage, RunTime now) {
+  const bool is_translated = receiver != ip.destination;
+  if (!is_translated && !is_for_lan(packet)) return {};
+  IpSummary routed = ip;
+  routed.destination = receiver;
   // The endpoint cuts or answers what is too long for its own side of the LAN.
-  const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip->may_be_cut ? bridge_.mtu : 0;
+  const size_t bytes = packet.size() <= bridge_.mtu ? packet.size() : ip.may_be_cut ? bridge_.mtu : 0;
   std::vector<Verdict> possible;
   for (const RouteTaken& route : possible_routes(routed, packet))
-    possible.push_back(judge_by_route(route, bytes, now));
+    possible.push_back(judge_by_route(route, bytes, stage, now));
   const auto are_all = [&](const Verdict& one) {
     return std::ranges::all_of(possible, [&](const Verdict& each) {
       return each.refusal == one.refusal && each.search == one.search;
     });
   };
-  if (are_all({}) || goes_elsewhere(*ip, packet)) return {};
+  if (are_all({}) || (!is_translated && is_intercepted(ip, packet))) return {};
   return are_all(possible.front()) ? possible.front() : judge_by_marks(possible);
 }
 
@@ -152,7 +192,8 @@ DeviceGate::Verdict DeviceGate::judge_by_marks(const std::vector<Verdict>& possi
 }
 
 // A packet with no route is handed over, so that its sender hears of that.
-DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t bytes, RunTime now) {
+DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t bytes, Stage stage,
+                                               RunTime now) {
   if (!route.exists && !bridge_.is_up) return {Detail::kEth0Down};
   if (!route.exists) {
     if (!dead_end_) dead_end_ = std::make_shared<NeighbourSearch>(sandbox_, station_);
@@ -161,27 +202,33 @@ DeviceGate::Verdict DeviceGate::judge_by_route(const RouteTaken& route, size_t b
   if (!route.on_lan) return {};
   const std::optional<LanPlace> next = lan_place_at(*route.on_lan);
   const bool is_of_lan = next && next->endpoint == sandbox_.endpoint_of(station_);
-  return judge_by_prospect({*route.on_lan, is_of_lan ? next->number : 0}, bytes, now);
+  return judge_by_prospect({*route.on_lan, is_of_lan ? next->number : 0}, bytes, stage, now);
 }
 
-DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size_t bytes, RunTime now) {
+DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size_t bytes, Stage stage,
+                                                  RunTime now) {
   const auto [known, is_new] = prospects_.try_emplace(receiver.address);
   Prospect& prospect = known->second;
   Neighbour entry = prospect.sought ? look_for(*prospect.sought, now) : Neighbour{};
   if (is_new || entry.state == Neighbour::kAnswered) {
-    prospect = prospect_by_neighbours(receiver, now);
+    prospect = prospect_by_neighbours(receiver, stage, now);
     if (prospect.sought) entry = look_for(*prospect.sought, now);
   }
-  if (prospect.mtu == 0) return {Detail::kEth0Down};
-  if (bytes > prospect.mtu) return {Detail::kEth0Mtu};
+  // One that is handed over all the same waits for the member, which may come up in time.
+  if (prospect.mtu == 0 && (stage == Stage::kKnown || !prospect.sought)) return {Detail::kEth0Down};
+  if (prospect.mtu > 0 && bytes > prospect.mtu) return {Detail::kEth0Mtu};
   if (!prospect.sought) return {};
+  // It has gone to a member that no longer answers.
+  if (stage == Stage::kTaken && entry.state != Neighbour::kAsking && entry.state != Neighbour::kAnswered)
+    return {prospect.if_unanswered};
 
   std::shared_ptr<NeighbourSearch>& search = searches_[prospect.sought->address];
   if (!search || search->is_over()) {
     search = std::make_shared<NeighbourSearch>(sandbox_, station_, prospect.sought->address, entry,
                                                prospect.if_unanswered, now);
   }
-  return {search->refusal(), search};
+  const bool is_full = stage != Stage::kTaken && search->is_full(stage == Stage::kNew);
+  return {is_full ? prospect.if_unanswered : Detail::kNone, search};
 }
 
 Neighbour DeviceGate::look_for(const Receiver& receiver, RunTime now) {
@@ -191,11 +238,13 @@ Neighbour DeviceGate::look_for(const Receiver& receiver, RunTime now) {
   return entry;
 }
 
-DeviceGate::Prospect DeviceGate::prospect_by_neighbours(const Receiver& receiver, RunTime now) {
+DeviceGate::Prospect DeviceGate::prospect_by_neighbours(const Receiver& receiver, Stage stage, RunTime now) {
   if (const Neighbour entry = look_for(receiver, now); entry.state == Neighbour::kAnswered) {
     const int port = port_of_neighbour(sandbox_, station_, entry);
     const uint32_t place = port == 0 ? receiver.number : sandbox_.place_at_port(station_, port);
-    if (entry.is_fixed || (port != 0 && !is_outdated(place, receiver))) return {mtu_at(place)};
+    // The bridge floods a frame whose port it does not know, and it is too late to ask again.
+    const bool is_placed = port != 0 || stage == Stage::kTaken;
+    if (entry.is_fixed || (is_placed && !is_outdated(place, receiver))) return {mtu_at(place)};
     doubt_neighbour(sandbox_, station_, receiver.address, entry);
   }
   return prospect_of_unfound(receiver);
@@ -212,7 +261,7 @@ DeviceGate::Prospect DeviceGate::prospect_of_unfound(const Receiver& receiver) c
     may_be_down = may_be_down || mtu_at(place) == 0;
   }
   if (mtu == 0) mtu = fits_some_cable_;
-  if (mtu == 0 && is_owner_down) return {};
+  if (mtu == 0 && is_owner_down) return {0, receiver, Detail::kEth0Down};
   return {mtu == 0 ? SIZE_MAX : mtu, receiver, may_be_down ? Detail::kEth0Down : Detail::kNoRoute};
 }
 

@@ -5,13 +5,12 @@ namespace skein {
 EdgeShare::EdgeShare(const Receiver::Setup& receiver, EndpointLinks::Setup links,
                      const Transmitter::Setup& transmitter, Sandbox& sandbox, StationShare share)
     : receiver_(receiver, share, sandbox.take_receiving_socket(share.remainder), std::move(links),
-                transmitters_, tick_) {
+                transmitters_) {
   const uint32_t most = Receiver::transmitters(sandbox.is_steered());
   const size_t count = std::min<size_t>(share.size_among(receiver.stations.size()), most);
   for (size_t place = 0; place < count; ++place) {
     const StationShare part{share.station_at(place), share.divisor * most};
-    transmitters_.emplace_back(transmitter, part, sandbox, tick_,
-                               place % 2 == 0 ? Nanos{0} : SendTick::kStep);
+    transmitters_.emplace_back(transmitter, part, sandbox);
   }
 }
 

@@ -23,7 +23,6 @@ class EdgeShare {
   void finish();
 
  private:
-  SendTick tick_;
   std::deque<Transmitter> transmitters_;
   Receiver receiver_;
 };

@@ -23,10 +23,9 @@ NeighbourSearch::NeighbourSearch(const Sandbox& sandbox, uint32_t station)
   outcome_ = if_unanswered_;
 }
 
-Detail NeighbourSearch::refusal() const {
+bool NeighbourSearch::is_full(bool for_new_connection) const {
   constexpr size_t kNotYetAdded = kBytesAwaitingNeighbour / 16;
-  return questions_ && kernels_bytes_ + kNotYetAdded > kBytesAwaitingNeighbour ? if_unanswered_
-                                                                               : Detail::kNone;
+  return questions_ && kernels_bytes_ + kNotYetAdded * (for_new_connection ? 1 : 2) > kBytesAwaitingNeighbour;
 }
 
 void NeighbourSearch::hear(const Neighbour& entry, RunTime now) {
@@ -58,28 +57,13 @@ void NeighbourSearch::add(const RealPacket& packet, RunTime released, uint8_t jo
   constexpr size_t kMostOverhead = 1024;  // And the kernel rounds a buffer up to a power of two.
   kernels_bytes_ += 2 * packet.bytes().size() + kMostOverhead;
   rows_.push_back({delivery_of(packet, released, joined), ending_of(packet, Fate::kNoLink, if_unanswered_)});
-  const std::optional<IpSummary> ip = summarise(packet.bytes());
-  if (!ip || !is_for_lan(packet.bytes())) return;
-  Flow& flow = flows_[flow_of(*ip, packet.bytes())];
-  if (flow.first_packet.empty()) flow.first_packet = packet.bytes();
-  rows_.back().flow = &flow;
 }
 
 void NeighbourSearch::write_rows(Accounts& accounts) {
   if (has_unsure_packet_ && outcome_ != Detail::kNone)
     sandbox_.note_doubt(StationDoubt::kMarkedRoute, station_);
-  for (auto& [name, flow] : flows_) {
-    const std::optional<IpSummary> ip =
-        outcome_ == Detail::kNone ? std::nullopt : summarise(flow.first_packet);
-    flow.is_translated =
-        ip && destination_after_nat(sandbox_, station_, *ip, flow.first_packet).value_or(ip->destination) !=
-                  ip->destination;
-  }
-  for (const Row& row : std::exchange(rows_, {})) {
-    const bool has_arrived = outcome_ == Detail::kNone || (row.flow != nullptr && row.flow->is_translated);
-    accounts.close(has_arrived ? row.answered : row.unanswered);
-  }
-  flows_.clear();
+  for (const Row& row : std::exchange(rows_, {}))
+    accounts.close(outcome_ == Detail::kNone ? row.answered : row.unanswered);
 }
 
 }  // namespace skein

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "dataplane/access/accounts.hh"
 #include "dataplane/edge/router_questions.hh"
@@ -20,8 +20,9 @@ class NeighbourSearch {
   NeighbourSearch(const Sandbox& sandbox, uint32_t station);
 
   bool is_over() const { return outcome_.has_value(); }
-  // Unless the kernel may have no room for another packet. It would discard an earlier one.
-  Detail refusal() const;
+  // Whether the kernel may have no room for another packet, and would discard an earlier one. A flood leaves
+  // some for new connections, which may turn out to go elsewhere.
+  bool is_full(bool for_new_connection) const;
 
   // A packet that is recorded as delivered may depend on it, so its failure puts the result in doubt.
   void add_unsure_packet() { has_unsure_packet_ = true; }
@@ -38,15 +39,8 @@ class NeighbourSearch {
   void write_rows(Accounts& accounts);
 
  private:
-  // Its first packet made the connection, so only afterwards can the kernel say whether it was translated.
-  struct Flow {
-    std::string first_packet;
-    bool is_translated = false;
-  };
-
   struct Row {
     Ending answered, unanswered;
-    const Flow* flow = nullptr;  // Null if a NAT has chosen its receiver.
   };
 
   const Sandbox& sandbox_;
@@ -59,7 +53,6 @@ class NeighbourSearch {
   std::optional<Detail> outcome_;
   bool has_unsure_packet_ = false;
   size_t kernels_bytes_ = 0;
-  std::map<std::string, Flow> flows_;  // By flow_of().
   std::vector<Row> rows_;
 };
 

@@ -20,13 +20,12 @@ constexpr uint32_t kMostReadAhead = 32'768;
 }  // namespace
 
 Receiver::Receiver(const Setup& setup, StationShare share, FileDescriptor socket, EndpointLinks::Setup links,
-                   std::deque<Transmitter>& transmitters, SendTick& tick)
+                   std::deque<Transmitter>& transmitters)
     : setup_(setup),
       share_(share),
       log_(setup.network, setup.stations, setup.host, share.remainder, setup.last_entries_folder),
       ring_(std::move(socket), share, setup.stations.size(), setup.keeping, log_.file()),
       transmitters_(transmitters),
-      tick_(tick),
       links_(std::move(links)),
       reader_(ring_, setup.sandbox, share, setup.clock) {}
 
@@ -59,7 +58,6 @@ RunTime Receiver::turn(RunTime now) {
     __builtin_prefetch(packet->payload.data(), 1);
   }
   for (RealHandle& packet : landing) transmit(std::move(packet));
-  if (setup_.sandbox.is_steered()) tick_.count(landing.size(), now);
   is_behind_.store(is_listening(now) && ring_.has_frame() && !is_far_ahead(), std::memory_order_relaxed);
   return kNever;
 }
@@ -117,6 +115,7 @@ void Receiver::enter(const RingReader::TimedFrame& timed) {
   const auto admit = [&](std::string_view bytes, size_t size) {
     Entry entry = describe_entry(setup_.network, from, bytes, size, timed.sent);
     entry.lag = timed.lag;
+    ties_.number(entry);
     log_.add(entry, ring_.oldest_number());
     admitted_.add(entry, bytes, reader_.count_seen());
   };

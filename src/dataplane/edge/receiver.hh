@@ -9,6 +9,7 @@
 #include "dataplane/edge/router_names.hh"
 #include "dataplane/edge/transmitter.hh"
 #include "dataplane/io/ring_reader.hh"
+#include "record/ties.hh"
 
 namespace skein {
 
@@ -39,7 +40,7 @@ class Receiver final : public Task {
 
   // The share's stations are dealt to `transmitters` in turn.
   Receiver(const Setup& setup, StationShare share, FileDescriptor socket, EndpointLinks::Setup links,
-           std::deque<Transmitter>& transmitters, SendTick& tick);
+           std::deque<Transmitter>& transmitters);
 
   // Any thread.
   void arrive(RealHandle packet) noexcept { links_.arrive(std::move(packet)); }
@@ -75,7 +76,6 @@ class Receiver final : public Task {
   EntryLog log_;
   PacketRing ring_;
   std::deque<Transmitter>& transmitters_;
-  SendTick& tick_;
   std::atomic<Entrance> entrance_{Entrance::kOpen};
   std::atomic<bool> is_behind_{false};
   std::atomic<RunTime> audited_until_{RunTime{}};
@@ -83,6 +83,7 @@ class Receiver final : public Task {
   alignas(64) EndpointLinks links_;
   Admission::Batch admitted_{setup_.admission, links_};
   RingReader reader_;
+  Ties ties_;
   RunTime next_audit_{};
   uint64_t read_ahead_ = 0;  // Frames read since the engine was last close behind.
 };

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <linux/fib_rules.h>
 #include <linux/inet_diag.h>
+#include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <linux/rtnetlink.h>
@@ -12,6 +13,7 @@
 #include <netinet/ip_icmp.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/raw_netlink.hh"
@@ -88,6 +90,25 @@ Neighbour::State neighbours_state(uint16_t kernels) {
   return kernels == NUD_FAILED ? Neighbour::kFailed : Neighbour::kAnswered;
 }
 
+}  // namespace
+
+// An ICMP error goes where an answer to the packet that it quotes would.
+std::optional<IpAddress> destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                               std::string_view packet) {
+  const std::string_view payload = packet.substr(ip.payload_at);
+  if (ip.may_be_answered) return tracked_receiver(sandbox, station, ip, payload);
+  const std::string_view quote = payload.substr(std::min(payload.size(), kIcmpHeaderBytes));
+  std::optional<IpSummary> answer = summarise(quote);
+  if (!is_icmp(ip) || !answer || answer->source != ip.destination) return std::nullopt;
+  std::swap(answer->source, answer->destination);
+  std::swap(answer->src_port, answer->dst_port);
+  std::string echo{quote.substr(answer->payload_at, kIcmpHeaderBytes)};
+  const int both_types =
+      family_of(ip) == AF_INET ? ICMP_ECHO ^ ICMP_ECHOREPLY : ICMP6_ECHO_REQUEST ^ ICMP6_ECHO_REPLY;
+  if (!echo.empty()) echo[0] = static_cast<char>(echo[0] ^ both_types);
+  return tracked_receiver(sandbox, station, *answer, echo);
+}
+
 bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
   if (ip.protocol != IPPROTO_TCP && ip.protocol != IPPROTO_UDP) return false;
   inet_diag_sockid id{.idiag_sport = htons(ip.src_port),
@@ -108,28 +129,26 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
   return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
 }
 
-}  // namespace
-
-// An ICMP error goes where an answer to the packet that it quotes would.
-std::optional<IpAddress> destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
-                                               std::string_view packet) {
-  const std::string_view payload = packet.substr(ip.payload_at);
-  if (ip.may_be_answered) return tracked_receiver(sandbox, station, ip, payload);
-  const std::string_view quote = payload.substr(std::min(payload.size(), kIcmpHeaderBytes));
-  std::optional<IpSummary> answer = summarise(quote);
-  if (!is_icmp(ip) || !answer || answer->source != ip.destination) return std::nullopt;
-  std::swap(answer->source, answer->destination);
-  std::swap(answer->src_port, answer->dst_port);
-  std::string echo{quote.substr(answer->payload_at, kIcmpHeaderBytes)};
-  const int both_types =
-      family_of(ip) == AF_INET ? ICMP_ECHO ^ ICMP_ECHOREPLY : ICMP6_ECHO_REQUEST ^ ICMP6_ECHO_REPLY;
-  if (!echo.empty()) echo[0] = static_cast<char>(echo[0] ^ both_types);
-  return tracked_receiver(sandbox, station, *answer, echo);
-}
-
-bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& ip, std::string_view packet) {
-  return has_socket_at_destination(sandbox, station, ip) ||
-         destination_after_nat(sandbox, station, ip, packet).value_or(ip.destination) != ip.destination;
+// A namespace's rule set has the generation 1 until something changes it. Rules of the older iptables have
+// none, but show in the connections that they have the kernel track.
+bool has_firewall(const Sandbox& sandbox, uint32_t station) {
+  const auto number_in_answer = [&](int request, uint16_t type) {
+    const nfgenmsg header{AF_UNSPEC, NFNETLINK_V0, 0};
+    const std::string answer = sandbox.ask_of_connections(
+        station, raw_netlink::request(static_cast<uint16_t>(request), 0, bytes_of(header)));
+    const std::string_view number =
+        raw_netlink::find(std::string_view{answer}.substr(std::min(answer.size(), sizeof header)), type);
+    return number.size() == sizeof(uint32_t) ? std::optional{ntohl(header_at<uint32_t>(number))}
+                                             : std::nullopt;
+  };
+  // Each request to a part that the kernel lacks would have it look for a module.
+  static std::atomic<bool> lacks_nftables{false};
+  const auto connections =
+      number_in_answer(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS, CTA_STATS_GLOBAL_ENTRIES);
+  if (connections != 0U || lacks_nftables) return connections > 0U;
+  const auto generation = number_in_answer(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETGEN, NFTA_GEN_ID);
+  if (!generation) lacks_nftables = true;
+  return generation > 1U;
 }
 
 std::string flow_of(const IpSummary& ip, std::string_view packet) {

@@ -12,10 +12,11 @@ namespace skein {
 std::optional<IpAddress> destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
                                                std::string_view packet);
 
-// Whether the station would not pass on a packet that names a member of its LAN to that one. A socket may
-// wait at that very address, as a transparent proxy's does, or the packet's connection may have been
-// translated.
-bool is_intercepted(const Sandbox& sandbox, uint32_t station, const IpSummary& ip, std::string_view packet);
+// Whether a socket of the station's waits at that very address, as a transparent proxy's does.
+bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
+
+// Whether the station has had rules that could give a packet another destination.
+bool has_firewall(const Sandbox& sandbox, uint32_t station);
 
 // The same for all packets of a connection.
 std::string flow_of(const IpSummary& ip, std::string_view packet);

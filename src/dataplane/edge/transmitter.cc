@@ -8,45 +8,36 @@
 namespace skein {
 namespace {
 
-// A few sends, or a tick's. A transmitter that is behind then lets its thread see to the others.
+// A few sends. A transmitter that is behind then lets its thread see to the others.
 constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 // A packet that the kernel refuses is offered again, and is late if that takes long. Packets are dropped only
 // when their station has taken none for a while.
 constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
                 kLongestRefusal = std::chrono::milliseconds{500};
 // How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
-constexpr Nanos kLookEvery = SendTick::kStep;
-// A search lasts 3 s if nobody answers.
-constexpr Nanos kLookAtSearchesEvery = std::chrono::milliseconds{20};
-// Segments that have waited for one tick are joined, as a network card would join them. With no tick, a
-// station sees the very packets that were sent, unless so many are overdue. Those would take 50 to 200 us one
-// by one.
-constexpr size_t kBacklogToJoin = 16;
+constexpr Nanos kLookEvery = std::chrono::microseconds{125};
 // Only a flood of questions leaves so many answers waiting, and one that gets none asks again.
 constexpr size_t kMostAnswers = 1024;
 
-// These fall on ticks, so that one turn serves both.
-RunTime next_look(RunTime now) { return now + kLookEvery - now.time_since_epoch() % kLookEvery; }
-
-SegmentRun first_run_of(const std::deque<RealHandle>& ready, bool is_on_tick) {
+// Segments that are already late are joined, which helps to catch up. No others are: the receiver answers a
+// run with one acknowledgement, so its traffic would depend on how busy the host is.
+SegmentRun first_run_of(const std::deque<RealHandle>& ready, RunTime now) {
   SegmentRun run{ready.front()->bytes()};
-  const bool joins = is_on_tick || ready.size() >= kBacklogToJoin;
-  while (joins && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
+  while (run.size() < ready.size() && now - ready[run.size()]->time > kLateAfter &&
+         run.extend(ready[run.size()]->bytes())) {
   }
   return run;
 }
 
 }  // namespace
 
-Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick,
-                         Nanos phase)
+Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox)
     : setup_(setup),
       share_(share),
-      tick_(tick),
-      phase_(phase),
       hears_of_drops_(kernel_reports_veth_drops()),
       posted_(setup.pool),
-      timers_(share.size_among(setup.stations.size())) {
+      timers_(share.size_among(setup.stations.size())),
+      lan_rows_(setup.accounts) {
   for (size_t place = 0; place < share.size_among(setup.stations.size()); ++place) {
     destinations_.emplace_back(sandbox, share.station_at(place));
     if (!sandbox.is_steered()) destinations_.back().sender.stamp_sends();
@@ -75,9 +66,8 @@ void Transmitter::finish() {
   abandon();
 }
 
-bool Transmitter::is_called(RunTime now) const noexcept {
-  const bool rests = tick_.length() > Nanos{0} && last_turn() >= tick_.last_by(now, phase_);
-  return (!rests && posted_.has_packets()) || has_answers_.load(std::memory_order_relaxed) ||
+bool Transmitter::is_called(RunTime /*now*/) const noexcept {
+  return posted_.has_packets() || has_answers_.load(std::memory_order_relaxed) ||
          (due() != kNever && setup_.fence.is_closed());
 }
 
@@ -86,42 +76,13 @@ RunTime Transmitter::turn(RunTime now) {
   if (setup_.fence.is_closed()) abandon();
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
-  if (tick_.first_from(timers_.first().time, phase_) <= now)
-    now = tick_.length() > Nanos{0} ? release_in_rounds(now) : release_in_order(now);
-  if (has_answers_.load(std::memory_order_relaxed)) send_answers();
-  if (!setup_.sandbox.is_steered()) record_taken();
-  if (!searches_.empty() && now >= next_search_look_) follow_searches(now);
-  return std::min({tick_.first_from(timers_.first().time, phase_),
-                   with_untaken_.empty() ? kNever : next_look(now),
-                   searches_.empty() ? kNever : next_search_look_});
-}
-
-// These two return the time.
-RunTime Transmitter::release_in_order(RunTime now) {
-  const RunTime end = now + std::max(kLongestTurn, tick_.length());
+  const RunTime end = now + kLongestTurn;
   while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
-  return now;
-}
-
-// A station is not served again for a packet that has fallen due meanwhile, which would then go alone. And it
-// has the same place in each tick, so none of its packets waits for much over one.
-RunTime Transmitter::release_in_rounds(RunTime now) {
-  const RunTime began = now;
-  in_round_.clear();
-  timers_.visit_due(began, [&](size_t place) {
-    in_round_.push_back(place);
-    destinations_[place].queue.ready(began, SegmentRun::kMostSegments);
-  });
-  while (!in_round_.empty() && now < began + tick_.length()) {
-    std::erase_if(in_round_, [&](size_t place) {
-      const bool is_open = release_to(place, now);
-      now = setup_.clock.now();
-      const Destination& destination = destinations_[place];
-      return !is_open || destination.served > now || destination.queue.next_release() > began;
-    });
-  }
-  return now;
+  if (has_answers_.load(std::memory_order_relaxed)) send_answers();
+  if (!setup_.sandbox.is_steered()) record_taken();
+  if (lan_rows_.due() <= now) lan_rows_.look(now);
+  return std::min({timers_.first().time, with_untaken_.empty() ? kNever : now + kLookEvery, lan_rows_.due()});
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -162,23 +123,21 @@ void Transmitter::send_answers() {
 bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
-  SegmentRun run = first_run_of(ready, tick_.length() > Nanos{0});
-  auto [refusal, search, possible_searches] = judge_arrival(place, run.first(), due_by);
-  for (const std::shared_ptr<NeighbourSearch>& possible : possible_searches) {
-    if (std::ranges::count(searches_, possible) == 0) searches_.push_back(possible);
-  }
+  SegmentRun run = first_run_of(ready, due_by);
+  DeviceGate::Verdict verdict = judge_arrival(place, run.first(), due_by);
+  lan_rows_.follow(verdict.possible_searches);
   // First, so that any error is toward later.
   const auto system_now = setup_.sandbox.is_steered() ? std::chrono::system_clock::time_point{}
                                                       : std::chrono::system_clock::now();
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
   destination.served = now;
-  if (refusal != Detail::kNone) {
-    setup_.accounts.drop(*ready.front(), Fate::kNoLink, refusal);
+  if (verdict.is_withheld()) {
+    setup_.accounts.drop(*ready.front(), Fate::kNoLink, verdict.refusal);
     ready.pop_front();
     destination.refusing_since = kNever;
   } else if (send_or_send_first(place, run)) {
-    note_send(place, ready, run, time_handed_over(destination.sender, now, system_now), std::move(search));
+    note_send(place, ready, run, time_handed_over(destination.sender, now, system_now), std::move(verdict));
     destination.refusing_since = kNever;
   } else {
     retry_or_drop(destination, ready, now);
@@ -212,7 +171,7 @@ Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now
   const auto refusal = [&] { return refusal_by(destination.interface, bytes); };
   if (now >= next_news_) {
     interfaces_version_ = setup_.sandbox.interfaces_version();
-    next_news_ = next_look(now);
+    next_news_ = now + kLookEvery;
   }
   if (!hears_of_drops_ || destination.asked_in != interfaces_version_ || refusal() != Detail::kNone) {
     destination.interface = setup_.sandbox.interface_of(share_.station_at(place));
@@ -232,12 +191,11 @@ RunTime Transmitter::time_handed_over(const PacketSender& sender, RunTime began,
 }
 
 void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run,
-                            RunTime written, std::shared_ptr<NeighbourSearch> search) {
-  const RunTime idle_since =
-      std::max(std::exchange(last_written_, written), tick_.first_from(ready.front()->time, phase_));
+                            RunTime written, DeviceGate::Verdict verdict) {
+  const RunTime idle_since = std::max(std::exchange(last_written_, written), ready.front()->time);
   if (written - idle_since > kLateAfter / 2) stalled_until_ = written;
-  await_taking(place,
-               {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written, std::move(search)});
+  await_taking(
+      place, {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written, std::move(verdict)});
   for (size_t left = run.size(); left > 0; --left, ready.pop_front())
     destinations_[place].unrecorded.push_back(std::move(ready.front()));
 }
@@ -302,7 +260,6 @@ void Transmitter::record_releases(Destination& destination, size_t sends, Accoun
   for (; sends > 0; --sends, destination.untaken.pop_front()) {
     const Send& send = destination.untaken.front();
     const auto joined = static_cast<uint8_t>(send.packets > 1 ? send.packets : 0);
-    if (send.search && !send.search->has_rows()) searches_.push_back(send.search);
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
       const RunTime released = std::min(send.released, std::max(packet.time, setup_.clock.skips_from()));
@@ -311,19 +268,12 @@ void Transmitter::record_releases(Destination& destination, size_t sends, Accoun
         setup_.pcap->capture(endpoint, released, packet.bytes());
       }
       setup_.accounts.note_why_late(packet, stalled_until_, send.written, released);
-      send.search ? send.search->add(packet, released, joined)
-                  : deliveries.add(std::move(destination.unrecorded.front()), released, joined);
+      RealHandle& handle = destination.unrecorded.front();
+      send.verdict.search || send.verdict.is_provisional
+          ? lan_rows_.add({std::move(handle), &destination.devices, send.verdict, released, joined})
+          : deliveries.add(std::move(handle), released, joined);
     }
   }
-}
-
-void Transmitter::follow_searches(RunTime now) {
-  next_search_look_ = now + kLookAtSearchesEvery;
-  std::erase_if(searches_, [&](const std::shared_ptr<NeighbourSearch>& search) {
-    search->look(now);
-    if (search->is_over()) search->write_rows(setup_.accounts);
-    return search->is_over();
-  });
 }
 
 // Stations that are behind take turns, so that one's bulk flow does not delay the others.
@@ -333,10 +283,7 @@ void Transmitter::refresh(size_t place) {
 }
 
 void Transmitter::abandon() {
-  for (const std::shared_ptr<NeighbourSearch>& search : std::exchange(searches_, {})) {
-    search->end(setup_.clock.now());
-    search->write_rows(setup_.accounts);
-  }
+  lan_rows_.end(setup_.clock.now());
   while (timers_.first().time != kNever) {
     const size_t place = timers_.first().place;
     std::deque<RealHandle>& all = destinations_[place].queue.ready(kNever, SIZE_MAX);

@@ -7,9 +7,8 @@
 #include "base/task.hh"
 #include "dataplane/access/accounts.hh"
 #include "dataplane/access/timer_tree.hh"
-#include "dataplane/edge/device_gate.hh"
+#include "dataplane/edge/lan_rows.hh"
 #include "dataplane/edge/release_queue.hh"
-#include "dataplane/edge/send_tick.hh"
 #include "dataplane/edge/station_map.hh"
 #include "dataplane/io/packet_ring.hh"
 #include "dataplane/io/packet_sender.hh"
@@ -37,7 +36,7 @@ class Transmitter final : public Task {
 
   // Each station has a sending socket of its own, which this takes from `sandbox`. Packets count against it
   // while they wait in a queue that the station has set up with tc, and must take no room from others.
-  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick, Nanos phase);
+  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox);
 
   // Any thread. The packet is due at packet->time.
   void post(RealHandle packet) noexcept;
@@ -52,8 +51,8 @@ class Transmitter final : public Task {
     size_t packets = 0;
     size_t least_bytes = 0;  // That the kernel counts for it.
     RunTime written{};
-    RunTime released{};                       // The last time at which its station may not have taken it.
-    std::shared_ptr<NeighbourSearch> search;  // Null unless its packets' rows depend on one.
+    RunTime released{};  // The last time at which its station may not have taken it.
+    DeviceGate::Verdict verdict;
   };
 
   struct Destination {
@@ -75,8 +74,6 @@ class Transmitter final : public Task {
 
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
-  RunTime release_in_order(RunTime now);
-  RunTime release_in_rounds(RunTime now);
   void keep(RealHandle packet);
   void send_answers();
   bool release_to(size_t place, RunTime due_by);
@@ -86,21 +83,18 @@ class Transmitter final : public Task {
   RunTime time_handed_over(const PacketSender& sender, RunTime began,
                            std::chrono::system_clock::time_point system_began) const;
   void note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written,
-                 std::shared_ptr<NeighbourSearch> search);
+                 DeviceGate::Verdict verdict);
   void await_taking(size_t place, Send send);
   void retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now);
   void record_taken();
   size_t count_taken(size_t place);
   size_t count_in_backlog(size_t place, size_t most);
   void record_releases(Destination& destination, size_t sends, Accounts::Deliveries& deliveries);
-  void follow_searches(RunTime now);
   void refresh(size_t place);
   void abandon();
 
   const Setup setup_;
   const StationShare share_;
-  const SendTick& tick_;
-  const Nanos phase_;          // Of its ticks, so that one thread can serve a share's transmitters in turn.
   const bool hears_of_drops_;  // The kernel says when it drops a send.
   RealQueue posted_;
   BriefMutex answers_mutex_;
@@ -112,9 +106,8 @@ class Transmitter final : public Task {
   RunTime stalled_until_ = RunTime::min();  // When it last ended a long pause with a packet due.
   uint64_t interfaces_version_ = 0;
   RunTime next_news_ = RunTime::min();
-  std::vector<size_t> in_round_, with_untaken_;             // Places in `destinations_`.
-  std::vector<std::shared_ptr<NeighbourSearch>> searches_;  // Those that hold rows.
-  RunTime next_search_look_ = RunTime::min();
+  std::vector<size_t> with_untaken_;  // Places in `destinations_`.
+  LanRows lan_rows_;
 };
 
 }  // namespace skein

@@ -16,7 +16,6 @@
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
 #include "dataplane/edge/entry_log.hh"
-#include "dataplane/edge/send_tick.hh"
 #include "dataplane/io/packet_ring.hh"
 #include "model/timeline/timeline.hh"
 #include "support/kept_records.hh"
@@ -454,13 +453,14 @@ TEST_F(EdgeTest, OneTurnEmptiesTheRing) {
   EXPECT_EQ(edge_->totals().real.offered, kSent);
 }
 
-// `a` sends just enough packets to `b` to start a tick.
-class TickTest : public EdgeTest {
+// `a` sends a burst to `b`.
+class BurstTest : public EdgeTest {
  protected:
-  static constexpr size_t kSent = SendTick::kCountForStep;
+  static constexpr size_t kSent = 1000;
 
-  // They are due one each `gap`, and the tasks are served as a scheduler's thread would. Returns their rows.
-  std::vector<Ending> deliver(std::string_view script, Nanos gap) {
+  // They are due one each `gap`, and the tasks are served as a scheduler's thread would, but not in the
+  // `stall` from 24 ms. Returns their rows.
+  std::vector<Ending> deliver(std::string_view script, Nanos gap, Nanos stall = 0ns) {
     start("true", 1, 4 * kSent);
     EXPECT_EQ(start_on(EndpointId{0}, std::string{script})->wait(), 0);
     clock_.time = RunTime{1ms};
@@ -474,7 +474,8 @@ class TickTest : public EdgeTest {
       edge_->arrive(std::move(packet));
     }
     const std::vector<Task*> tasks = edge_->tasks();
-    for (RunTime now{20ms}; now <= due + SendTick::kStep; now += 500ns) {
+    for (RunTime now{20ms}; now <= due + stall + 1ms; now += 500ns) {
+      if (now == RunTime{24ms}) now += stall;
       clock_.time = now;
       for (Task* const task : tasks) {
         if (task->waiting_since(now) <= now) task->try_turn(now);
@@ -493,43 +494,35 @@ class TickTest : public EdgeTest {
     return fmt::format(R"(python3 -c 'import socket, struct
 raw = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP)
 for number in range({}):
-    words = [1000, 9, 0, 100 * number, 0, 1, 0x5010, 100, 0, 0]
+    words = [1000, 9, *divmod(100 * number, 1 << 16), 0, 1, 0x5010, 100, 0, 0]
     words[8] = -(sum(words) + 0x0A00 + 1 + 0x0A00 + 2 + 6 + 120 + ({})) % 0xFFFF
     raw.sendto(struct.pack("!10H", *words) + bytes(100), ("10.0.0.2", 0))')",
                        kSent, spoil);
   }
 };
 
-TEST_F(TickTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
-  if (!steer()) GTEST_SKIP() << "packets are not steered";
-  for (const Ending& one :
-       deliver(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1us))
-    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kStep, 0ns);
+TEST_F(BurstTest, ABusyShareGivesEachSegmentAloneAtItsOwnTime) {
+  steer();
+  for (const Ending& one : deliver(segments(), 10us)) ASSERT_EQ(one.joined, 0);
 }
 
-// Ten are too few to be joined as a backlog.
-TEST_F(TickTest, TheSegmentsOfOneTickAreJoinedAndEachHasItsRow) {
-  if (!steer()) GTEST_SKIP() << "packets are not steered";
-  const std::vector<Ending> rows = deliver(segments(), SendTick::kStep / 10);
-  EXPECT_THAT(rows, Each(Field(&Ending::joined, 10)));
+TEST_F(BurstTest, EachSegmentIsReleasedAtItsOwnTime) {
+  for (const Ending& one : deliver(segments(), 10us)) ASSERT_EQ(one.released, one.due);
+}
+
+TEST_F(BurstTest, OnlyLateSegmentsAreJoined) {
+  const std::vector<Ending> rows = deliver(segments(), 10us, kLateAfter + 205us);
   for (size_t at = 0; at < rows.size(); ++at) {
-    EXPECT_EQ(rows[at].due, RunTime{24ms} + (at + 1) * SendTick::kStep / 10);
-    EXPECT_GE(rows[at].released, RunTime{24ms} + (at / 10 + 1) * SendTick::kStep) << "the wait is its error";
+    ASSERT_EQ(std::tuple(rows[at].joined, rows[at].is_late()), std::tuple(at < 20 ? 20 : 0, at < 20)) << at;
   }
   ASSERT_EQ(start_on_b("cat /sys/class/net/eth0/statistics/rx_packets")->wait(), 0);
-  EXPECT_EQ(std::stoul(read_file(folder_ / "b")), kSent / 10);
+  EXPECT_EQ(std::stoul(read_file(folder_ / "b")), kSent - 19);
 }
 
-TEST_F(TickTest, ASegmentWithAWrongChecksumGoesAlone) {
-  if (!steer()) GTEST_SKIP() << "packets are not steered";
-  const std::vector<Ending> rows = deliver(segments("number % 10 == 3"), SendTick::kStep / 10);
+TEST_F(BurstTest, ASegmentWithAWrongChecksumGoesAlone) {
+  const std::vector<Ending> rows = deliver(segments("number == 3"), 10us, kLateAfter + 105us);
   constexpr std::array kJoined{3, 3, 3, 0, 6, 6, 6, 6, 6, 6};
-  for (size_t at = 0; at < rows.size(); ++at) EXPECT_EQ(rows[at].joined, kJoined[at % 10]) << at;
-}
-
-TEST_F(TickTest, WithNoTickEachSegmentGoesAloneAtItsOwnTime) {
-  for (const Ending& one : deliver(segments(), SendTick::kStep / 10))
-    EXPECT_EQ(std::tuple(one.joined, one.released), std::tuple(0, one.due));
+  for (size_t at = 0; at < kJoined.size(); ++at) EXPECT_EQ(rows[at].joined, kJoined[at]) << at;
 }
 
 TEST_F(EdgeTest, APacketThatIsRefusedForLongIsDropped) {

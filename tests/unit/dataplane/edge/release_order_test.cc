@@ -20,13 +20,6 @@ TEST(TimerTree, AgreesWithAScanOfEveryPlace) {
       agenda.set(place, times[place]);
       ASSERT_EQ(agenda.first().time, *std::min_element(times.begin(), times.end()));
       ASSERT_EQ(agenda.first().time, times[agenda.first().place]);
-      const RunTime by{Nanos{random() % 100}};
-      std::vector<size_t> visited, due;
-      agenda.visit_due(by, [&](size_t each) { visited.push_back(each); });
-      for (size_t each = 0; each < places; ++each) {
-        if (times[each] <= by) due.push_back(each);
-      }
-      ASSERT_EQ(visited, due);
     }
   }
   EXPECT_EQ(TimerTree{0}.first().time, kNever);
