@@ -89,12 +89,8 @@ def describe(whole: Pairs, sampled: Pairs) -> str:
     return "; ".join(texts)
 
 
-def own_estimate(result: Path) -> str:
-    summary = json.loads((result / "summary.json").read_text())
-    wait_ns, loss = (max(each[key] for each in summary["lumps"]) for key in ("wait_ns", "loss"))
-    return (
-        f"it is {summary['verdict']}, and estimates up to {wait_ns / 1e6:.2f} ms and {100 * loss:.2f} points"
-    )
+def verdict_of(result: Path) -> str:
+    return str(json.loads((result / "summary.json").read_text())["verdict"])
 
 
 def main() -> None:
@@ -131,7 +127,7 @@ def main() -> None:
                 print(f"  the control is off by {describe(whole, run(seed, '1', 100_000))}", flush=True)
             for sample in given.sample:
                 print(f"  sample {sample} is off by {describe(whole, run(seed, sample))}")
-                print(f"    {own_estimate(result)}", flush=True)
+                print(f"    it is {verdict_of(result)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -51,7 +51,7 @@ def measure(arguments: argparse.Namespace, file: Path, hosts: int, seed: int, op
         done = subprocess.run(
             command, env={**os.environ, "XDG_DATA_HOME": folder}, capture_output=True, text=True
         )
-        if done.returncode != 0:
+        if done.returncode != (4 if "--unchecked" in options else 0):
             sys.exit(done.stdout + done.stderr)
         summary: Summary = json.loads((out / "summary.json").read_text())
     return summary
@@ -96,7 +96,7 @@ def compare(arguments: argparse.Namespace, file: Path, scale: str) -> None:
         options += ["--no-moves"] * arguments.no_moves
         digests = set()
         for hosts, slack in cases:
-            parked = ["--set", f"background.slack={slack}ms"] if slack else []
+            parked = ["--unchecked", "--set", f"background.slack={slack}ms"] if slack else []
             summary = measure(arguments, file, hosts, seed, [*options, *parked])
             rates[hosts, slack].append(rate_of(summary))
             if not slack:

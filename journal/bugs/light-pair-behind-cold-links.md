@@ -6,6 +6,6 @@
 
 **Cause.** The background arrives there at an even pace, so the pair's loss depends on its phase. That is set by microseconds of waiting at the links before, which are 30% full, and cold. They [turn hot only while the front has room](paced-pair-falls-into-step.md). With `hot = "25 %"` the answer is exact.
 
-**Fix.** None yet. Every loaded bucket on a pair's way to an overloaded one should be hot, which needs [a cheaper feed](../a-slots-start-in-the-front.md#what-stands-in-the-way).
+**Fix.** [The exact check](../the-exact-check.md) measures the difference, so the run is `inexact`. To make such a run right, every loaded bucket on a pair's way to an overloaded one should be hot, which needs [a cheaper feed](../a-slots-start-in-the-front.md#what-stands-in-the-way).
 
-**Test.** `tests/open_bugs/test_full_links.py`.
+**Test.** `test_a_pair_that_is_off_is_measured_and_the_advice_ends_in_a_valid_run`.

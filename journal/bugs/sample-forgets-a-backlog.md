@@ -7,6 +7,6 @@ The run's estimate is 15 points, so if those are most of the pair's packets it i
 
 **Cause.** Which buckets are hot is chosen for each slot from that slot's routes alone. So the second link turns cold while 100 ms of the old load is still on its way there, and that is thinned. If the pair's own link is fast enough to keep it hot, the answer is exact.
 
-**Fix.** None yet. A bucket should stay hot until what was queued before it has drained, as under a lead. That makes a slot depend on the ones before it, which must come out the same on every host, after live changes and in a replay.
+**Fix.** [The exact check](../the-exact-check.md) measures the difference, so the run is `inexact`. To make such a run right, a bucket should stay hot until what was queued before it has drained, as under a lead. That makes a slot depend on the ones before it, which must come out the same on every host, after live changes and in a replay.
 
-**Test.** `tests/open_bugs/test_full_links.py`.
+**Test.** `test_a_pair_that_is_off_is_measured_and_the_advice_ends_in_a_valid_run`.

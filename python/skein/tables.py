@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 Meanings = Mapping[Any, Mapping[str, object]]
 
 # These hold text even where it looks like a number, as an endpoint named 007 may, or is empty for long.
-_TEXT_COLUMNS = """arm bucket bucket_to detail digest drop_rule endpoint exact_fate folder from
+_TEXT_COLUMNS = """arm background bucket bucket_to detail digest drop_rule endpoint exact_fate folder from
     handovers_digest host link measure node path reasons run satellite subject synthetic_digest to unit
     version""".split()
 

@@ -27,9 +27,7 @@ inline auto fields(BucketSample& r) {
   return std::tie(r.time, r.span, r.from, r.to, r.node, r.bucket_to, r.rate_bps, r.packets, r.bytes,
                   r.queue_full, r.own_packets, r.backlog, r.is_own_link);
 }
-inline auto fields(LumpError& r) {
-  return std::tie(r.subject.from, r.subject.to, r.subject.entry, r.packets, r.wait, r.drops, r.wrong_fates);
-}
+inline auto fields(LumpError& /*r*/) { return std::tie(); }
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);
 }
@@ -53,13 +51,12 @@ inline auto fields(ReleaseCounts& r) {
   return std::tie(r.total, r.early, r.late, r.out_of_order, r.max_late);
 }
 inline auto fields(Totals& r) {
-  static_assert(sizeof(Totals) == 8 * (32 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
+  static_assert(sizeof(Totals) == 8 * (29 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
   return std::tie(r.synthetic, r.real, r.synthetic_hops, r.synthetic_delay_ns, r.synthetic_delay_ns_high,
                   r.synthetic_digest, r.real_late, r.emulator_drops, r.releases, r.synthetic_sent,
                   r.synthetic_received, r.real_sent, r.real_received, r.in_flight, r.real_late_drops,
                   r.real_slipped, r.synthetic_skipped, r.synthetic_looped, r.synthetic_dead_next_hop,
-                  r.real_late_at_endpoints, r.real_late_in_bursts, r.synthetic_displaced,
-                  r.synthetic_copied_late, r.synthetic_delay_squares);
+                  r.real_late_at_endpoints, r.real_late_in_bursts);
 }
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }
@@ -71,7 +68,7 @@ inline auto fields(RunHeader& r) {
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
                   r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
                   r.has_controller, r.fleets, r.apps, r.least_sample, r.allows_lead, r.background.sample,
-                  r.background.lead, r.background.slack, r.background.withheld, r.demand_ends);
+                  r.background.lead, r.background.slack, r.unused, r.demand_ends, r.background.hot);
 }
 inline auto fields(DemandRow& r) {
   DemandTally& t = r.tally;
@@ -163,8 +160,6 @@ template <>
 inline constexpr uint64_t kGreatest<TrafficClass> = index_of(TrafficClass::kUnknown);
 template <>
 inline constexpr uint64_t kGreatest<FileState::Copy> = index_of(FileState::Copy::kNoRoom);
-template <>
-inline constexpr uint64_t kGreatest<Background::Withheld> = index_of(Background::Withheld::kShares);
 template <>
 inline constexpr uint64_t kGreatest<Sync> = index_of(Sync::kLoose);
 template <>

@@ -94,7 +94,7 @@ struct PartWriter::State {
         remember_pair({entry.from, entry.to}, entry.sent);
         continue;
       }
-      unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample, LumpError>(tag, message, record);
+      unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message, record);
       add(record);
     }
     const RunTime whole_until = vouched;  // Read first, so that this round has all that it speaks of.
@@ -216,7 +216,6 @@ void PartWriter::write(const Hop& record) noexcept { state_->lanes.write(record)
 void PartWriter::write(const Handover& record) noexcept { state_->push<Handover>(bytes_of(record)); }
 void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(bytes_of(record)); }
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
-void PartWriter::write(const LumpError& record) noexcept { state_->push<LumpError>(bytes_of(record)); }
 void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
 void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
 

@@ -42,7 +42,6 @@ class PartWriter final : public Recorder {
   void write(const Notice& record) noexcept override;
   void write(const LinkSample& record) noexcept override;
   void write(const BucketSample& record) noexcept override;
-  void write(const LumpError& record) noexcept override;
   void write(const AppliedEpoch& record) noexcept override;
   void note_receiver(const Entry& entry) noexcept override;
   void vouch_for_entries(RunTime time) noexcept override;

@@ -20,7 +20,6 @@ class Recorder {
   virtual void write(const LinkSample& record) noexcept = 0;
   virtual void write(const AppliedEpoch& record) noexcept = 0;
   virtual void write(const BucketSample& /*record*/) noexcept {}
-  virtual void write(const LumpError& /*record*/) noexcept {}
   // The entry of a packet for a fleet was written before its receiver was known. This one names it.
   virtual void note_receiver(const Entry& /*entry*/) noexcept {}
   // Every packet that this host's endpoints sent before `time` now has its entry. Until the first call, that

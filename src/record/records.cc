@@ -45,9 +45,6 @@ Totals& Totals::operator+=(const Totals& other) {
   synthetic_skipped += other.synthetic_skipped;
   synthetic_looped += other.synthetic_looped;
   synthetic_dead_next_hop += other.synthetic_dead_next_hop;
-  synthetic_displaced += other.synthetic_displaced;
-  synthetic_copied_late += other.synthetic_copied_late;
-  synthetic_delay_squares += other.synthetic_delay_squares;
   emulator_drops += other.emulator_drops;
   add(releases, other.releases);
   for (unsigned host = 0; host < kMaxHosts; ++host) {

@@ -191,12 +191,6 @@ struct Totals {
   // Among real_late: those that waited longer for their endpoints' cores than for skein, and others that
   // waited for a transmitter that was busy all the while.
   uint64_t real_late_at_endpoints = 0, real_late_in_bursts = 0;
-  // With slack: parkings that may change a fate (see Displacement), and copies that the front got after their
-  // true times, because they had been parked for longer than the lead allows.
-  uint64_t synthetic_displaced = 0, synthetic_copied_late = 0;
-  // Under a sample: the sum of the squares of delivered packets' delays, each rounded up to kDelayUnit.
-  static constexpr Nanos kDelayUnit{1 << 17};
-  uint64_t synthetic_delay_squares = 0;
 
   Totals& operator+=(const Totals& other);
 };

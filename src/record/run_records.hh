@@ -9,7 +9,6 @@
 #include "model/scenario/background.hh"
 #include "model/topology/link_load.hh"
 #include "record/demand_rows.hh"
-#include "record/lump_error.hh"
 #include "record/records.hh"
 #include "record/user_second.hh"
 #include "record/waits.hh"
@@ -68,6 +67,8 @@ struct RunHeader {
   double least_sample = 1;   // That the scenario allows, if one would spare most of its work.
   bool allows_lead = false;  // The scenario has synthetic traffic, and nothing that a lead refuses.
   std::vector<std::string> demand_ends;  // Their names. Empty if the run has no demands.csv.
+
+  uint8_t unused = 0;  // In format 9, which figures a sample withheld.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -194,6 +195,9 @@ struct Takeover {
   RunTime lost{};  // How far their old host is known to have run them.
   RunTime back{};
 };
+
+// Only in format 9: an estimate of a sample's error. Nothing reads its fields.
+struct LumpError {};
 
 // PartWriter makes the rest itself.
 

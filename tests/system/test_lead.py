@@ -6,7 +6,7 @@ import statistics
 
 import pytest
 from harness.lead_cases import MS, RINGS, Ring, ring_packets, ring_settings
-from support.program import BAD_INPUT, LATE, VALID
+from support.program import BAD_INPUT, INEXACT, VALID
 
 SPAN = range(100 * MS, 2900 * MS)
 LEAD = {"lead": "500 ms"}
@@ -155,14 +155,6 @@ def test_traffic_that_only_the_real_packets_meet_keeps_them_out_of_step_with_a_f
     assert figures(run(skein, settings, packets, listed(ring)), "e0")[1] == pytest.approx(loss, abs=1)
 
 
-def test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt(skein):
-    _, settings, packets = behind_cold_links("satellite", "64 B")
-    rows = run(skein, settings, packets, LEAD, expect=LATE).packets
-    early = [row for row in rows if row["sent_ns"] < 500 * MS]
-    assert all(bool(row["rough"]) == (row["fate"] != "delivered") for row in early)
-    assert not any(row["rough"] for row in rows if row["sent_ns"] > 800 * MS)
-
-
 def test_a_link_that_turns_hot_has_only_the_tokens_that_the_background_left(skein):
     ring = RINGS["one"]
     settings = ring_settings(ring, 90)
@@ -255,18 +247,15 @@ def test_bursts_wait_for_themselves_at_a_cold_link_as_in_the_exact_model(skein):
 
 def test_a_queue_that_an_unlisted_pair_fills_is_rough_until_the_pair_is_learnt(skein):
     ring = RINGS["one"]
-    result = run(skein, ring_settings(ring, 45), ring_packets(ring, 60, SPAN, seed=1), LEAD, expect=LATE)
+    result = run(skein, ring_settings(ring, 45), ring_packets(ring, 60, SPAN, seed=1), LEAD, expect=INEXACT)
     rough = [row for row in result.packets if row["rough"]]
     assert 1000 < len(rough) == result.summary["real"]["rough"]
     assert max(row["sent_ns"] for row in rough) < 900 * MS
-    (reason,) = result.summary["reasons"]
-    assert reason.startswith(f"{len(rough)} of {len(result.packets)} packets from e0 to e5 were rough")
     assert result.summary["blame"]["cause"] == "rough"
-    assert "background.pairs" in result.summary["blame"]["text"]
 
     assert "It is rough" in skein("explain", result.folder, rough[0]["id"]).stdout
     assert "rough" not in skein("explain", result.folder, result.packets[-1]["id"]).stdout
-    again = skein("replay", result.folder, "--json", expect=LATE).json()
+    again = skein("replay", result.folder, "--json", expect=INEXACT).json()
     assert again["identical"]
     (pair,) = skein("replay", result.folder, "--exact", "--json", expect=None).json()["pairs"]
     assert pair["packets"] == len(result.packets)

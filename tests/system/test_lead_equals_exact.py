@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from support.offline import MS, SHELL, event, send, stream, world
+from support.offline import MS, SHELL, as_run, event, send, stream, world
 from support.scenario import scenario
 
 # Satellite k is over longitude 15 k. The narrow links, the background's ends and shares, and the real pairs.
@@ -31,9 +31,15 @@ def real_rows(result):
     return [{key: value for key, value in row.items() if key != "rough"} for row in result.packets]
 
 
-def compare(skein, settings, packets, lead="100 ms", workers=1):
+def compare(skein, settings, packets, lead="100 ms", workers=1, checked=True):
     exact = send(skein, settings, packets)
-    ahead = send(skein, {**settings, "background": {"lead": lead, "hot": "0 %"}}, packets, workers=workers)
+    ahead = send(
+        skein,
+        {**settings, "background": {"lead": lead, "hot": "0 %"}},
+        packets,
+        workers=workers,
+        checked=checked,
+    )
     assert real_rows(ahead) == real_rows(exact)
     if settings.get("record", {}).get("hops"):
         assert ahead.table("hops") == exact.table("hops")
@@ -66,7 +72,7 @@ def test_a_ring_whose_bottlenecks_real_load_overfills(skein, name):
     exact, ahead = compare(skein, settings, packets, workers=draw.choice([1, 2]))
     assert exact.summary["real"]["queue_full"] > 100
     # The background never sees a real packet.
-    assert ahead.summary["synthetic"] == skein.run(settings, "--offline").summary["synthetic"]
+    assert as_run(ahead) == skein.run(settings, "--offline").summary["synthetic"]
 
 
 def random_world(draw):
@@ -141,7 +147,7 @@ def test_a_random_world_with_cells_that_have_no_endpoint(skein, seed, hosts):
     ahead = send(skein, {**settings, "background": {"lead": "150 ms", "hot": "0 %"}}, packets, hosts=hosts)
     assert real_rows(ahead) == real_rows(exact)
     assert exact.summary["real"]["queue_full"] > 0
-    assert ahead.summary["synthetic"] == skein.run(settings, "--offline").summary["synthetic"]
+    assert as_run(ahead) == skein.run(settings, "--offline").summary["synthetic"]
 
 
 def test_routers_and_totals_count_each_packet_once(skein):
@@ -150,7 +156,9 @@ def test_routers_and_totals_count_each_packet_once(skein):
         terminals=[{"name": "u", "count": 20, "lat": 47, "lon": 7, "radius": "900 km"}],
         traffic=[{"from": "u", "to": "gateway", "rate": "5 Mbit/s"}],
     )
-    exact, ahead = compare(skein, settings, stream("a", "v", MS, 1500 * MS) + stream("v", "a", MS, 1500 * MS))
+    exact, ahead = compare(
+        skein, settings, stream("a", "v", MS, 1500 * MS) + stream("v", "a", MS, 1500 * MS), checked=False
+    )
     assert ahead.table("nodes") == exact.table("nodes")
     assert ahead.summary["releases"] == exact.summary["releases"]
 

@@ -47,7 +47,7 @@ def test_a_listed_pairs_buckets_have_the_exact_models_rows(skein, mbps, hosts):
     settings = ring(mbps, record={"buckets": True})
     exact = send(skein, settings, download)
     lead = {"lead": "100 ms", "pairs": [["e0", "e5"]]}
-    ahead = send(skein, settings | {"background": lead}, download, hosts)
+    ahead = send(skein, settings | {"background": lead}, download, hosts, checked=False)
     assert any(row["packets"] > 2 * row["own_packets"] > 0 for row in shared_rows(exact))
     assert shared_rows(ahead) == shared_rows(exact)
 
@@ -56,7 +56,7 @@ def test_another_pairs_buckets_have_no_rows_until_it_is_learnt(skein):
     call = stream("e0", "e5", 5 * MS, 1000 * MS)
     settings = ring(20, record={"buckets": True})
     exact = shared_rows(send(skein, settings, call))
-    ahead = shared_rows(send(skein, settings | {"background": {"lead": "300 ms"}}, call))
+    ahead = shared_rows(send(skein, settings | {"background": {"lead": "300 ms"}}, call, checked=False))
     at_link = [row for row in ahead if [row["node"], row["bucket_to"]] == LINK]
     assert at_link[0]["time_ns"] > 300 * MS
     assert len(at_link) > 2

@@ -88,17 +88,16 @@ def test_a_scaled_result_runs_again_without_its_matrix(skein):
 
 
 @pytest.mark.parametrize("background", [{"sample": 0.2}, {"slack": "20 ms"}], ids=["sample", "slack"])
-def test_a_sample_or_slack_runs_the_matrix_but_gives_no_demands_figures(skein, background):
+def test_a_sample_or_slack_runs_the_matrix_and_its_check_gives_the_demands_figures(skein, background):
     settings = with_matrix(skein, host_timeout="60 s", terminal={"queue": "1 s", "up_rate": "100 Mbit/s"})
-    whole = skein.run(settings, "--offline").summary["synthetic"]["offered"]
-    result = skein.run(settings | {"background": background}, "--offline", "--hosts", 2)
+    whole = skein.run(settings, "--offline")
+    result = skein.run(settings | {"background": background}, "--offline", "--unchecked", "--hosts", 2)
     assert result.summary["synthetic"]["offered"] == pytest.approx(
-        background.get("sample", 1) * whole, rel=0.05
+        background.get("sample", 1) * whole.summary["synthetic"]["offered"], rel=0.05
     )
     assert not (result.folder / "demands.csv").exists()
-    assert any("no demands.csv" in each for each in result.summary["warnings"])
-    asked = skein.write(settings | {"background": background, "record": {"demands": True}})
-    assert "record.demands = false" in skein("run", asked, "--offline", expect=BAD_INPUT).stderr
+    skein("replay", result.folder, "--exact")
+    assert demands(result) == demands(whole)
 
 
 def test_without_a_matrix_it_is_recorded_only_if_asked_for_and_changes_no_answer(skein):

@@ -37,8 +37,8 @@ def test_a_result_of_another_release_that_differs_is_told_of_both_versions(skein
 
 
 def test_a_result_of_an_earlier_build_of_this_version_that_differs_is_told_so(skein):
-    result = skein.run(scenario(duration="1 s", background={"lead": "500 ms"}), "--offline")
-    summary = {**result.summary, "part_format": 9}
+    result = skein.run(scenario(duration="1 s", background={"lead": "500 ms"}), "--offline", "--unchecked")
+    summary = {**result.summary, "part_format": 9, "verdict": "valid", "reasons": []}
     summary["synthetic"] = {**summary["synthetic"], "digest": "1" * 16}
     (result.folder / "summary.json").write_text(json.dumps(summary))
     differs, why = skein("replay", result.folder, "--json", expect=7).json()["reasons"]

@@ -1,13 +1,12 @@
 """A sample of the synthetic load gives real packets what the whole load does."""
 
-import json
 import math
 import random
 import statistics
 
 import pytest
-from support.offline import MS, Packet, send, world
-from support.program import BAD_INPUT, LATE, VALID
+from support.offline import MS, Packet, as_run, estimate, send, world
+from support.program import BAD_INPUT, FINISHED
 
 RATE = 400e6  # Of the one satellite that everything passes.
 
@@ -55,35 +54,32 @@ def test_near_saturation_a_wait_is_that_of_an_md1_queue_of_lumps(skein, load, si
     spared = lump - own - (1 - load) * math.expm1(load / lump * (lump - own)) * lump / load
     expected = load * lump / (2 * (1 - load)) - spared
     probes_own = 8 * 40 / RATE
-    result = send(skein, settings, probes(60), expect=(VALID, LATE))
+    result = send(skein, settings, probes(60), expect=FINISHED)
     assert mean_wait_s(result) - probes_own == pytest.approx(expected, rel=0.15)
-    (estimate,) = [each for each in result.summary["lumps"] if each["of"] == "v > a"]
-    assert estimate["packets"] == len(result.packets)
-    assert estimate["wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.35)
+    (pair,) = result.summary["exact_check"]["worst"]
+    assert pair["packets"] == len(result.packets)
+    assert pair["delay_off_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.35)
 
     (path,) = [
         p
-        for p in skein("check", skein.write(settings), "--json", "--offline").json()["paths"]
+        for p in skein("check", skein.write(settings), "--json", "--offline", "--unchecked").json()["paths"]
         if p["to"] == "a"
     ]
     assert path["lump_wait_ns"] / 1e9 == pytest.approx(expected - load * own / (2 * (1 - load)), rel=0.05)
 
 
-def test_a_sampled_packet_takes_only_its_own_time_on_idle_links_or_its_delay_is_withheld(skein):
+def test_a_sampled_packet_takes_only_its_own_time_on_idle_links(skein):
     settings = busy_satellite(0.01, 1500, terminal={"up_rate": "100 Gbit/s", "down_rate": "40 Mbit/s"})
-    whole, sampled = (skein.run(settings, "--offline", "--sample", k).summary["synthetic"] for k in (1, 0.3))
+    whole, sampled = (estimate(skein, settings, "--sample", k).summary["synthetic"] for k in (1, 0.3))
     # A lump would add 0.77 ms.
-    assert sampled["rough_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
-    slower = skein.run(settings, "--offline", "--sample", 0.3, "--set", "terminal.down_rate=10 Mbit/s")
-    assert slower.summary["synthetic"]["mean_delay_ns"] is None
-    assert "rough_delay_ns" not in slower.summary["synthetic"]
+    assert sampled["mean_delay_ns"] == pytest.approx(whole["mean_delay_ns"], abs=20_000)
 
 
 @pytest.mark.parametrize("size, sample", [(250, 0.05), (4000, 0.8)])
 def test_an_overload_loses_and_delays_as_much_as_the_whole_load(skein, size, sample):
     whole, sampled = (
-        send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4), expect=status)
-        for k, status in ((1, VALID), (sample, LATE))
+        send(skein, busy_satellite(1.25, size, k, duration="4 s"), probes(4), checked=k == 1)
+        for k in (1, sample)
     )
     assert loss(sampled.summary["real"]) == pytest.approx(0.2, abs=0.03)
     assert loss(sampled.summary["synthetic"]) == pytest.approx(loss(whole.summary["synthetic"]), abs=0.01)
@@ -97,7 +93,7 @@ def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
     traffic = [{"from": "homes", "to": "gateway", "rate": "600 Mbit/s", "size": "40 B"}]
     terminal = {"up_rate": "4 Mbit/s", "down_rate": "4 Mbit/s"}
     settings = busy_satellite(0, traffic=traffic, terminal=terminal, record={"loads": True})
-    whole, sampled = (skein.run(settings, "--offline", "--sample", k) for k in (1, 0.09))
+    whole, sampled = (estimate(skein, settings, "--sample", k) for k in (1, 0.09))
     for table in "loads", "nodes":
         for column in "packets", "bytes":
             sums = [sum(row[column] for row in result.table(table)) for result in (whole, sampled)]
@@ -109,23 +105,23 @@ def test_uplinks_let_no_more_into_the_sky_and_loads_show_all_of_it(skein):
 def test_a_sampled_result_says_so_and_replays_to_the_nanosecond_on_any_hosts(skein):
     settings = busy_satellite(1.1, sample=0.05)
     alone, split = (
-        send(skein, settings, probes(1.6, 300), hosts, workers, LATE) for hosts, workers in [(1, 1), (3, 2)]
+        send(skein, settings, probes(1.6, 300), hosts, workers, FINISHED)
+        for hosts, workers in [(1, 1), (3, 2)]
     )
-    assert alone.summary["synthetic"] == split.summary["synthetic"]
-    assert alone.summary["lumps"] == split.summary["lumps"]
+    assert as_run(alone) == as_run(split)
+    assert alone.table("exact_check") == split.table("exact_check")
     assert [row["due_ns"] for row in alone.packets] == [row["due_ns"] for row in split.packets]
     assert [alone.summary[key] for key in ("background", "exact", "repeatable")] == [
         {"sample": 0.05},
         False,
         True,
     ]
-    assert skein("replay", alone.folder, "--json", expect=LATE).json()["identical"]
-    assert "valid (sample 0.1)" in skein("run", skein.write(settings), "--offline", "--sample", 0.1).stdout
+    assert skein("replay", alone.folder, "--json", expect=FINISHED).json()["identical"]
+    options = "--offline", "--unchecked", "--sample", 0.1
+    assert "unchecked (sample 0.1)" in skein("run", skein.write(settings), *options, expect=FINISHED).stdout
 
 
-@pytest.mark.parametrize(
-    "command", [["check"], ["run", "--offline"], ["sweep", "--offline", "--out", "study"]]
-)
+@pytest.mark.parametrize("command", [["check"], ["run"], ["sweep", "--out", "study"]])
 def test_too_small_a_sample_is_refused_with_the_least(skein, command):
     words = [skein.folder / word if word == "study" else word for word in command]
     refusal = skein(*words, skein.write(busy_satellite(0.5)), "--sample", 0.04, expect=BAD_INPUT)
@@ -139,24 +135,9 @@ def test_a_file_may_have_pairs_and_hot_but_leave_the_sample_to_the_command(skein
     plain = skein.write(settings | {"background": {}})
 
     def synthetic(file, *options):
-        return json.loads(skein("run", file, "--offline", "--json", *options).stdout)["synthetic"]
+        return estimate(skein, file, *options).summary["synthetic"]
 
     whole = synthetic(plain)
     assert synthetic(ready) == whole
     # The pair passes the busy satellite, so every flow runs whole.
     assert synthetic(ready, "--sample", 0.1)["offered"] == whole["offered"]
-
-
-def test_a_sweep_varies_the_sample(skein):
-    out = skein.folder / "study"
-    skein(
-        "sweep",
-        skein.write(busy_satellite(0.5)),
-        "--offline",
-        "--vary",
-        "background.sample=1,0.1",
-        "--out",
-        out,
-    )
-    found = [json.loads(file.read_text())["background"] for file in out.glob("runs/*/summary.json")]
-    assert sorted(found, key=len) == [{}, {"sample": 0.1}]

@@ -5,11 +5,12 @@ import time
 import tomllib
 
 import pytest
-from support.program import BAD_INPUT, DEGRADED, VALID
+from support.program import BAD_INPUT, DEGRADED, FINISHED, UNCHECKED
 from support.scenario import SHELL, background_load, scenario
 from test_background_limits import ring
 
-OFFLINE = ("--offline", "--hosts", 3)
+ESTIMATE = ("--offline", "--unchecked")
+OFFLINE = (*ESTIMATE, "--hosts", 3)
 
 
 def world(**settings):
@@ -32,27 +33,23 @@ def digest(result):
     return result.summary["synthetic"]["digest"]
 
 
-def delay(synthetic):
-    return synthetic.get("rough_delay_ns", synthetic["mean_delay_ns"])
-
-
 def test_a_result_names_its_slack_and_is_repeated_on_its_own_cut(skein):
     run = skein.start_run(world(), *OFFLINE)
-    result = run.result(VALID)
+    result = run.result(UNCHECKED)
     assert "slack 20 ms" in run.output
     assert result.summary["background"] == {"slack_ns": 20_000_000}
     assert result.summary["repeatable"] and not result.summary["exact"]
-    assert "synthetic digest: identical" in skein("replay", result.folder).stdout
+    assert "synthetic digest: identical" in skein("replay", result.folder, expect=UNCHECKED).stdout
 
     stored = result.folder / "scenario.toml"
-    assert digest(skein.run(stored, "--offline", "--hosts", 4, "--workers", 2)) == digest(result)
-    assert "use --hosts 3" in skein("run", stored, "--offline", expect=BAD_INPUT).stderr
+    assert digest(skein.run(stored, *ESTIMATE, "--hosts", 4, "--workers", 2)) == digest(result)
+    assert "use --hosts 3" in skein("run", stored, *ESTIMATE, expect=BAD_INPUT).stderr
 
     exact = skein.run(stored, "--offline", "--set", "background.slack=0s")
     assert exact.summary["exact"] and digest(exact) != digest(result)
     ours, theirs = result.summary["synthetic"], exact.summary["synthetic"]
     assert ours["offered"] == theirs["offered"]
-    assert delay(ours) == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
+    assert ours["mean_delay_ns"] == pytest.approx(theirs["mean_delay_ns"], abs=500_000)
 
 
 def test_load_along_a_path_is_parked_on_its_way_to_its_keeper(skein):
@@ -62,11 +59,11 @@ def test_load_along_a_path_is_parked_on_its_way_to_its_keeper(skein):
     ]
     settings = world(traffic=along, duration="500 ms", isl={"rate": "100 Mbit/s"})
     parked, exact = (
-        skein.run(settings, *OFFLINE, "--set", f"background.slack={slack}", expect=VALID).summary["synthetic"]
+        skein.run(settings, *OFFLINE, "--set", f"background.slack={slack}").summary["synthetic"]
         for slack in ("20ms", "0s")
     )
     assert parked["digest"] != exact["digest"] and parked["delivered"] == exact["delivered"] > 0
-    assert delay(parked) == pytest.approx(exact["mean_delay_ns"], abs=500_000)
+    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=500_000)
 
 
 def test_a_cut_holds_from_the_next_epochs_start(skein):
@@ -95,7 +92,7 @@ def test_a_nearly_full_link_loses_and_delays_no_more(skein):
     settings = across_the_ring(196, time={"dilation": 1}, handover={"slot": "2 s"}, events=[narrow])
     exact, parked = exact_and_parked(skein, settings)
     assert parked["queue_full"] == pytest.approx(exact["queue_full"], abs=exact["offered"] / 10_000)
-    assert delay(parked) == pytest.approx(exact["mean_delay_ns"], abs=50_000)
+    assert parked["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=50_000)
 
 
 def test_a_handover_drops_no_more_packets_in_flight(skein):
@@ -108,7 +105,8 @@ def test_a_handover_drops_no_more_packets_in_flight(skein):
 def test_the_arms_of_a_sweep_share_a_cut(skein):
     """Alone, traffic in the north would be cut otherwise."""
     groups = [{"name": "users", "count": 2000, "lat": 45, "lon": 0, "radius": "2000 km"}]
-    file = skein.write(world(terminals=groups, duration="500 ms"))
+    ahead = {"slack": "20 ms", "lead": "100 ms"}
+    file = skein.write(world(terminals=groups, duration="500 ms", background=ahead))
 
     def cut_of(folder):
         (cut,) = tomllib.loads((folder / "scenario.toml").read_text())["background"]["cuts"]
@@ -117,7 +115,7 @@ def test_the_arms_of_a_sweep_share_a_cut(skein):
     alone = [skein.run(file, *OFFLINE, "--set", f"terminals.users.lon={lon}") for lon in (0, 100)]
     assert cut_of(alone[0].folder) != cut_of(alone[1].folder)
     out = skein.folder / "sweep"
-    skein("sweep", file, *OFFLINE, "--vary", "terminals.users.lon=0,100", "--out", out)
+    skein("sweep", file, "--hosts", 3, "--vary", "terminals.users.lon=0,100", "--out", out, expect=FINISHED)
     cuts = [cut_of(path.parent) for path in out.glob("runs/*/summary.json")]
     assert len(cuts) == 2 and cuts[0] == cuts[1]
 
@@ -127,7 +125,7 @@ def test_planes_leave_a_slow_host_and_a_rerun_follows_them(machines):
     hosts = machines(3)
     hosts.start()
     skein = hosts.skein
-    run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
+    run = skein.start_run(world(duration="24 h"), *ESTIMATE, *hosts.options)
     skein.wait_for_run_time(run, 0, *hosts.options)
     while not (moves := skein("status", "--json", *hosts.options).json()["moves"]):
         for _ in range(10):
@@ -138,7 +136,7 @@ def test_planes_leave_a_slow_host_and_a_rerun_follows_them(machines):
     seconds = moves[0]["time_ns"] // 10**9 + 2
     skein.wait_for_run_time(run, seconds + 1, *hosts.options)
     skein("stop", *hosts.options)
-    result = run.result(None)
+    result = run.result(UNCHECKED)
 
     # A stopped run's digest is not comparable, but its whole seconds are.
     again = skein.run(result.folder / "scenario.toml", *OFFLINE, "--set", f"duration={seconds + 1}s")
@@ -154,7 +152,7 @@ def test_it_outlives_a_host_and_a_rerun_follows_its_changes(machines):
     hosts = machines(3)
     hosts.start()
     skein = hosts.skein
-    run = skein.start_run(world(duration="24 h"), "--offline", *hosts.options)
+    run = skein.start_run(world(duration="24 h"), *ESTIMATE, *hosts.options)
     skein.wait_for_run_time(run, 1, *hosts.options)
     skein("event", "node=s/1/1", "down=true", *hosts.options)
     hosts.kill(["h1"])
@@ -180,7 +178,7 @@ def test_a_run_with_given_cuts_stops_when_a_host_is_lost(machines):
     hosts = machines(3)
     hosts.start()
     settings = {**with_cuts(("0 s", "0*96 1*96 2*96")), "duration": "24 h"}
-    run = hosts.skein.start_run(settings, "--offline", *hosts.options)
+    run = hosts.skein.start_run(settings, *ESTIMATE, *hosts.options)
     hosts.skein.wait_for_run_time(run, 1, *hosts.options)
     hosts.kill(["h1"])
     result = run.result(DEGRADED)
@@ -216,4 +214,4 @@ def test_real_packets_are_refused(skein):
         for command in ("run", "check"):
             refusal = skein(command, skein.write(world()), "--hosts", 2, *options, expect=BAD_INPUT)
             assert "parks only synthetic packets" in refusal.stderr
-    skein("check", skein.write(world()), "--hosts", 2, "--offline")
+    skein("check", skein.write(world()), "--hosts", 2, *ESTIMATE)

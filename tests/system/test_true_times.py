@@ -1,13 +1,11 @@
-"""Under slack the front meets synthetic packets at their true times, and the verdict covers the rest."""
+"""Under slack the front meets synthetic packets at their true times, and the check covers the rest."""
 
 import statistics
 
 import pytest
 from harness.lead_cases import Ring, ring_settings
-from support.offline import MS, send, stream
-from support.program import LATE, VALID
+from support.offline import MS, as_run, estimate, send, stream
 from test_lead_equals_exact import real_rows
-from test_sample_verdict import assert_gives_no_share
 
 # On their way to the narrow link, how often synthetic packets are parked.
 PARKED_TWICE, NOT_PARKED = "0*1 1*1 0*10 1*12", "0*12 1*12"
@@ -55,40 +53,20 @@ def test_a_full_link_before_the_pairs_path_passes_on_nothing_of_a_move(skein):
     assert ours == pytest.approx(exact, abs=MS / 10)
 
 
-@pytest.mark.parametrize("cuts", [(PARKED_TWICE,), (PARKED_TWICE, NOT_PARKED)], ids=["steady", "move"])
-def test_the_mean_synthetic_delay_is_rough_even_if_no_packet_is_displaced(skein, cuts):
+def test_parking_is_no_part_of_the_mean_synthetic_delay(skein):
     settings = {**ring_settings(Ring([4], [(0, 6, 1)], []), 98), "duration": "6 s"}
-    exact = skein.run(settings, "--offline").summary["synthetic"]["mean_delay_ns"]
-    result = skein.run(parked(settings, *cuts, lead="0 s"), "--offline", "--hosts", 2, expect=VALID)
-    ours = result.summary["synthetic"]
-    assert ours["mean_delay_ns"] is None and ("displaced" in ours) == (len(cuts) > 1)
-    if len(cuts) == 1:
-        assert ours["rough_delay_ns"] == pytest.approx(exact, abs=MS // 100)
-    else:
-        assert ours["rough_delay_ns"] > exact + MS // 2
-
-
-def test_a_share_lost_that_shifted_bursts_have_changed_is_withheld(skein):
-    """Two flows go on and off at one link, and one of them is parked."""
-    ring = Ring([4], [(0, 6, 1), (3, 5, 1)], [])
-    settings = {**ring_settings(ring, 50, on="50 ms", off="50 ms"), "duration": "1 s", "seed": 1}
-    settings["terminals"] = [{**group, "count": 1} for group in settings["terminals"]]
     exact = skein.run(settings, "--offline").summary["synthetic"]
-    settings = parked(settings, PARKED_TWICE, lead="0 s")
-    ours = skein.run(settings, "--offline", "--hosts", 2, expect=VALID).summary["synthetic"]
-    assert abs(ours["delivered"] - exact["delivered"]) > 0.01 * exact["offered"]
-    assert "displaced" not in ours and ours["unsure"] and "unsure" not in exact
-    assert_gives_no_share(skein, settings, "--hosts", 2)
+    ours = estimate(skein, parked(settings, PARKED_TWICE, lead="0 s"), "--hosts", 2).summary["synthetic"]
+    assert ours["digest"] != exact["digest"]
+    assert ours["mean_delay_ns"] == pytest.approx(exact["mean_delay_ns"], abs=MS // 100)
 
 
-def test_on_one_host_nothing_is_parked_so_the_mean_synthetic_delay_is_given(skein):
+def test_on_one_host_nothing_is_parked(skein):
     exact, ours = (
-        skein.run(nearly_full(duration="1 s", background=each), "--offline").summary["synthetic"]
+        estimate(skein, nearly_full(duration="1 s", background=each)).summary["synthetic"]
         for each in ({}, {"slack": "20 ms"})
     )
-    assert ours["mean_delay_ns"] == exact["mean_delay_ns"] > 0 and not {"rough_delay_ns", "unsure"} & set(
-        ours
-    )
+    assert ours == exact
 
 
 def test_real_packets_meet_new_routes_when_the_exact_model_does(skein):
@@ -106,10 +84,10 @@ def test_with_every_bucket_hot_load_along_a_path_is_met_exactly(skein, cut):
     assert real_rows(ours) == real_rows(send(skein, settings, PROBES))
 
 
-@pytest.mark.parametrize("lead, verdict", [("120 ms", VALID), ("110 ms", LATE)])
-def test_a_third_of_the_lead_must_cover_the_parkings(skein, lead, verdict):
-    result = send(skein, parked(nearly_full(), PARKED_TWICE, lead=lead), PROBES, hosts=2, expect=verdict)
-    assert ("after their true times" in str(result.summary["reasons"])) == (verdict == LATE)
+@pytest.mark.parametrize("lead, is_exact", [("120 ms", True), ("110 ms", False)])
+def test_a_third_of_the_lead_must_cover_the_parkings(skein, lead, is_exact):
+    ours = send(skein, parked(nearly_full(), PARKED_TWICE, lead=lead), PROBES, hosts=2)
+    assert (ours.summary["exact_check"]["most_delay_off_ns"] < 1000) == is_exact
 
 
 @pytest.mark.parametrize(
@@ -121,15 +99,13 @@ def test_a_third_of_the_lead_must_cover_the_parkings(skein, lead, verdict):
         ({"start": "5 s"}, {"at": "0 s", "until": "5500 ms", "group": "g6", "loss": "100 %"}),
     ],
 )
-def test_a_run_whose_loss_parking_changes_is_not_valid(skein, traffic, event):
+def test_a_synthetic_loss_that_parking_changes_is_not_the_results(skein, traffic, event):
     settings = {
         **ring_settings(Ring([], [(0, 6, 1)], []), 50, **traffic),
         "duration": "6 s",
         "events": [event],
     }
-    background = {"slack": "20 ms", "cuts": [{"at": "0 s", "hosts": "0*1 1*1 " * 11 + "0*1 1*1"}]}
-    exact = skein.run(settings, "--offline", expect=VALID).summary["synthetic"]
-    result = skein.run({**settings, "background": background}, "--offline", "--hosts", 2, expect=LATE)
-    ours = result.summary["synthetic"]
-    assert 0.02 * ours["offered"] < abs(ours["delivered"] - exact["delivered"]) < 1.2 * ours["displaced"]
-    assert result.summary["blame"]["cause"] == "slack"
+    exact = send(skein, settings, []).summary["synthetic"]
+    result = send(skein, parked(settings, "0*1 1*1 " * 11 + "0*1 1*1"), [], hosts=2)
+    assert abs(as_run(result)["delivered"] - exact["delivered"]) > 0.02 * exact["offered"]
+    assert result.summary["synthetic"] == exact

@@ -3,10 +3,9 @@
 import random
 
 import pytest
-from support.offline import MS, Packet, send, stream
-from support.program import BAD_INPUT, LATE
+from support.offline import MS, Packet, as_run, estimate, send, stream
 from test_background_limits import LINK, ring
-from test_sample_verdict import BURSTS, CALL, FAST, five_links, loss, mean_wait_ns
+from test_exact_check import BURSTS, CALL, FAST, five_links, loss, mean_wait_ns
 
 SAMPLE = {"background": {"sample": 0.1}}
 
@@ -48,20 +47,12 @@ def test_if_every_flow_runs_whole_each_real_packet_ends_as_with_no_sample(skein)
     assert [row["due_ns"] for row in sampled.packets] == [row["due_ns"] for row in whole.packets]
 
 
-def test_the_demands_figures_are_refused_beside_flows_that_run_whole(skein):
-    settings = skein.write(tandem(("g0", "g5", 500), record={"demands": True}, **SAMPLE))
-    assert "record.demands = false" in skein("check", settings, expect=BAD_INPUT).stderr
-    skein("run", settings, "--offline", expect=BAD_INPUT)
-    skein("run", settings, "--offline", "--set", "record.demands=false")
-
-
 def test_flows_that_miss_the_pairs_stay_sampled_and_whole_ones_are_thinned_past_them(skein):
     settings = tandem(("g4", "g9", 1100), ("g7", "g9", 300), record={"loads": True})
-    whole, sampled = (send(skein, settings | more, CALL) for more in ({}, SAMPLE))
+    whole, sampled = send(skein, settings, CALL), send(skein, settings | SAMPLE, CALL, checked=False)
     ran, of = (result.summary["synthetic"] for result in (sampled, whole))
     assert ran["offered"] == pytest.approx(of["offered"] * (1100 + 30) / 1400, rel=0.01)
     assert ran["hops"] < 0.5 * of["hops"]
-    assert ran["mixed"]
     for satellite in "r/0/4", "r/0/6", "r/0/9":
         seen, true = (
             sum(row["bytes"] for row in result.table("nodes") if row["node"] == satellite)
@@ -76,21 +67,14 @@ def test_any_hosts_and_a_replay_give_the_same_through_slots_and_a_live_change(sk
     settings["background"] = {"sample": 0.33}
     settings |= {"time": {"dilation": 15}, "terminal": settings["terminal"] | {"min_elevation": "10 deg"}}
     alone, split = (send(skein, settings, CALL, hosts, workers) for hosts, workers in [(1, 1), (3, 2)])
-    assert alone.summary["synthetic"] == split.summary["synthetic"]
+    assert as_run(alone) == as_run(split)
     assert [row["due_ns"] for row in alone.packets] == [row["due_ns"] for row in split.packets]
     assert alone.summary["real"]["queue_full"] > 0
     assert skein("replay", split.folder, "--json").json()["identical"]
     assert skein("replay", split.folder, "--exact", "--json").json()["agrees"]
 
 
-def test_a_run_whose_pair_is_not_listed_is_told_to_list_it(skein):
-    settings = ring(1050, **FAST)
-    settings["endpoints"] += [{"name": "far", "lat": 0, "lon": 150}]
-    settings["background"] = {"sample": 0.025, "pairs": [["e5", "far"]]}
-    assert "background.pairs" in send(skein, settings, BURSTS, expect=LATE).summary["blame"]["text"]
-
-
 def test_a_run_with_no_real_packets_samples_everything(skein):
-    synthetic = skein.run(tandem(("g0", "g5", 1100), **SAMPLE), "--offline").summary["synthetic"]
-    assert "mixed" not in synthetic
+    synthetic = estimate(skein, tandem(("g0", "g5", 1100), **SAMPLE)).summary["synthetic"]
+    assert synthetic["offered"] == pytest.approx(0.1 * 3 * 1100e6 / (8 * 1200), rel=0.02)
     assert loss(synthetic) == pytest.approx(0.085, abs=0.01)

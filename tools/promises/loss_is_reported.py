@@ -114,7 +114,7 @@ def _nodes(evidence: Evidence) -> Iterator[str]:
         listed = endpoint in result.hosts[host]["nodes_down"]
         if listed != (host in result.lost_hosts):
             yield f"{host} is {result.hosts[host]['state']}, but its endpoint {endpoint} is not"
-    if result.lost_hosts and result.summary["verdict"] in ("valid", "usable", "late"):
+    if result.lost_hosts and result.summary["verdict"] not in ("degraded", "incomplete"):
         yield f"a host is down, yet the verdict is {result.summary['verdict']}"
 
 

@@ -16,7 +16,13 @@ PAIR_LATE_SHARE, PAIR_LATE_PACKETS = 0.01, 3
 USABLE_WITHIN, NOTICE_LATE_AFTER = 100 * MS, 20 * MS
 HIDDEN_SHARE = LATE_SHARE / 10
 RUN_CLOCK_SLEW = 1e-3
-EXIT_STATUS = {"valid": (0, 6), "usable": (0, 6), "late": (4,), "degraded": (3,), "incomplete": (5,)}
+EXIT_STATUS: dict[str, tuple[int, ...]] = {
+    **dict.fromkeys(("valid", "usable"), (0, 6)),
+    **dict.fromkeys(("unchecked", "inexact", "late"), (4,)),
+    "degraded": (3,),
+    "incomplete": (5,),
+}
+BLAMED = ("usable", "inexact", "late")
 MAX_DRIFT = 500e-6  # The most that Linux slews a clock.
 
 
@@ -185,7 +191,7 @@ def _told(evidence: Evidence) -> Iterator[str]:
         # 1 and 5 say that the client could not finish or save, whatever the verdict.
         if told.subcommand == "run" and told.status in (0, 3, 4, 6) and told.status not in allowed:
             yield f"the client of a {verdict} run exited {told.status}"
-    if summary.get("part_format", 1) > 2 and bool(summary["blame"]) != (verdict in ("usable", "late")):
+    if summary.get("part_format", 1) > 2 and bool(summary["blame"]) != (verdict in BLAMED):
         yield f"a {verdict} run has the blame {summary['blame']}"
 
 

@@ -86,7 +86,7 @@ def _rows(evidence: Evidence) -> Iterator[str]:
         if row["fate"] == "queue_full" and row["detail"] != "emulator" and summary.get("part_format", 1) > 1:
             if not row["node"] or not row["bucket"]:
                 yield f"packet {row['id']} met a full queue, but its row does not say which"
-        if row["detail"] == "emulator" and summary["verdict"] in ("valid", "usable", "late"):
+        if row["detail"] == "emulator" and summary["verdict"] not in ("degraded", "incomplete"):
             yield f"the emulator dropped packet {row['id']}, yet the verdict is {summary['verdict']}"
     fates = Counter(row["fate"] for row in rows)
     for fate in DETAILS:
@@ -100,7 +100,7 @@ def _totals(evidence: Evidence) -> Iterator[str]:
         counts = summary[kind]
         if counts["offered"] != sum(counts[fate] for fate in DETAILS):
             yield f"{kind} packets offered are not the sum of their fates"
-        if counts["host_lost"] and summary["verdict"] in ("valid", "usable", "late"):
+        if counts["host_lost"] and summary["verdict"] not in ("degraded", "incomplete"):
             yield f"{counts['host_lost']} {kind} packets are host_lost, in a {summary['verdict']} run"
     if summary["pool"]["leaked"]:
         yield f"{summary['pool']['leaked']} buffers leaked"

@@ -296,6 +296,18 @@ Listing Archive::keep(StoredRun stored, std::vector<std::string> notes) {
     std::ranges::move(bring_sources(stored.run, *claim), std::back_inserter(keys));
     keys.push_back({stored.run, revision_name(*claim)});
   }
+  if (stored.standing == Standing::kFixed && has_exact_parts(stored.usual())) {
+    try {
+      std::ranges::copy_if(bring_sources(stored.run, stored.usual()), std::back_inserter(keys),
+                           [](const ObjectKey& key) { return is_exact_part_name(key.name); });
+      keys.push_back({stored.run, revision_name(stored.usual())});
+    } catch (const NoRoomHere&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      notes.push_back(fmt::format("run {} has lost its check: {}", stored.run, error.what()));
+      std::erase_if(stored.revisions, has_exact_parts);
+    }
+  }
   // The result can do without its start, but `last` needs it.
   for (const ObjectInfo& held : store_.list(stored.run)) {
     if (start_named(held.key.name) && store_.verify(held.key)) keys.push_back(held.key);
@@ -448,6 +460,12 @@ std::vector<Revision> Archive::read_revisions(RunView& view) {
       view.lost.push_back(key.name);
     }
   }
+  // A check can be made again, so a run does without one that is not all there.
+  std::erase_if(revisions, [&](const Revision& revision) {
+    return std::ranges::any_of(revision.parts, [&](const PartPrefix& part) {
+      return is_exact_part_name(part.name) && view.find(part) == nullptr;
+    });
+  });
   sort_revisions(revisions);
   return revisions;
 }

@@ -64,6 +64,7 @@ class Archive final : public Results {
 
   // archive_writing.cc
   Listing adopt(const std::string& run) override;
+  Listing add_check(const std::string& run, const std::string& replay) override;
   // A cluster's client concludes in two steps, so that it offers every host the same revision. The first
   // gives the result if there is one, a draft if not, and no run at all while some host is still in it.
   Listing draft(const std::string& run, size_t least_hosts);

@@ -184,6 +184,33 @@ Listing Archive::adopt(const std::string& run) try {
   return settle(run, false);
 }
 
+// The copies belong to the run, so the replay can be removed.
+Listing Archive::add_check(const std::string& run, const std::string& replay) {
+  Listing listing = settle(run, false);
+  const StoredRun& stored = listing.runs.front();
+  const Revision& saved = stored.usual();
+  if (!awaits_exact_check(saved.summary)) return listing;
+  const Revision exact = settle(replay, false).runs.front().usual();
+  if (const auto summary = nlohmann::json::parse(exact.summary);
+      summary.at("replay_of") != run || summary.at("exact") != true || summary.at("verdict") != "valid")
+    throw InputError(fmt::format("{} is no whole replay of run {} in the exact model", replay, run));
+
+  Revision revision{.number = stored.revisions.back().number + 1,
+                    .parts = saved.parts,
+                    .saved_id = saved.id,
+                    .absent = saved.absent};
+  for (const PartPrefix& part : exact.parts) {
+    if (!is_records_name(part.name)) continue;
+    const std::unique_ptr<ObjectWriter> copy = store_.create({run, exact_part_name(replay, part.name)});
+    read({replay, part.name}, [&](std::string_view piece) { copy->append(piece); });
+    revision.parts.push_back({copy->seal().key.name, part.bytes});
+  }
+  std::ranges::sort(revision.parts, {}, &PartPrefix::name);
+  revision = compose(look_up(run, 0), std::move(revision));
+  store_.put({run, revision_name(revision)}, encode_revision(revision));
+  return settle(run, false);
+}
+
 // Whether any first revision must have been written on a host that has answered.
 bool Archive::sees_every_author(const RunView& view) const {
   if (view.has_every_host()) return true;

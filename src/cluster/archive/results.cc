@@ -68,7 +68,8 @@ const Revision& StoredRun::usual() const {
   if (standing == Standing::kDisputed) throw NotSaved(describe_dispute(*this));
   const Revision* const found = find_saved(revisions, true);
   if (found == nullptr) throw NotSaved(fmt::format("the result of run {} is not within reach", run));
-  return *found;
+  const Revision* const checked = find_checked(revisions, *found);
+  return checked != nullptr ? *checked : *found;
 }
 
 const Revision& StoredRun::revision(std::string_view id) const {
@@ -192,6 +193,8 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
     });
     if (part.name == kProofObject) {
       sources.proof = path;
+    } else if (is_exact_part_name(part.name)) {
+      sources.exact_parts.push_back({path});
     } else if (is_indexed) {
       index.finish();
       sources.mirrors.push_back({std::move(index), path});

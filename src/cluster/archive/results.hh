@@ -55,7 +55,8 @@ struct StoredRun {
   std::vector<std::string> notes;  // Why it cannot be fetched, if so. Only in listings.
   uint32_t disks = 0;              // That the copies are on.
 
-  // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
+  // The saved result, with its check if it has one: what plain `fetch` gives.
+  // Throws NotSaved if it is disputed.
   const Revision& usual() const;
   // By its id, "latest", or "" for usual(). Throws InputError.
   const Revision& revision(std::string_view id) const;
@@ -112,6 +113,9 @@ class Results {
   // As settle(), on the operator's word that nothing more of the run will turn up. If it has no result though
   // every host answers, its draft becomes that.
   virtual Listing adopt(const std::string& run) = 0;
+  // Gives a settled run that awaits its check a revision with the records of `replay`, its replay in the
+  // exact model. Then as settle().
+  virtual Listing add_check(const std::string& run, const std::string& replay) = 0;
   // Gives `take` the object's bytes, in pieces.
   virtual void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) = 0;
   // The first `bytes` of a part, if this process can read them where they are stored.

@@ -14,7 +14,7 @@ namespace skein {
 namespace {
 
 constexpr std::string_view kFault = "fault-", kFromCopy = "-copy";
-constexpr std::string_view kPart = "part-";
+constexpr std::string_view kPart = "part-", kExactPart = "exact-";
 
 bool is_before(const PartPrefix& a, const PartPrefix& b) {
   return std::tie(a.name, a.bytes) < std::tie(b.name, b.bytes);
@@ -70,6 +70,23 @@ std::string output_name(HostId host, HostId holder, unsigned edition) {
 bool is_output_name(std::string_view name) { return name.starts_with(kOutputPrefix); }
 
 bool has_edition(std::string_view name) { return is_output_name(name) && std::ranges::count(name, '-') == 4; }
+
+std::string exact_part_name(const std::string& replay, const std::string& part) {
+  return fmt::format("{}{}-{}", kExactPart, replay, part);
+}
+
+bool is_exact_part_name(std::string_view name) { return name.starts_with(kExactPart); }
+
+bool has_exact_parts(const Revision& revision) {
+  return std::ranges::any_of(revision.parts, is_exact_part_name, &PartPrefix::name);
+}
+
+const Revision* find_checked(std::span<const Revision> revisions, const Revision& saved) {
+  const auto found = std::find_if(revisions.rbegin(), revisions.rend(), [&](const Revision& each) {
+    return each.saved_id == saved.id && has_exact_parts(each);
+  });
+  return found == revisions.rend() ? nullptr : &*found;
+}
 
 bool has_length_of(const PartPrefix& counted, uint64_t bytes) {
   return is_app_files_name(counted.name) ? bytes == counted.bytes : bytes >= counted.bytes;
@@ -182,7 +199,8 @@ std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const Ob
     if (!is_app_files_name(name)) length = std::max(length, bytes);
   };
   for (const Revision& revision : revisions) {
-    for (const PartPrefix& part : revision.parts) note(part.name, part.bytes);
+    for (const PartPrefix& part : revision.parts)
+      if (!is_exact_part_name(part.name)) note(part.name, part.bytes);
   }
   for (const ObjectInfo& object : objects) {
     const std::string& name = object.key.name;

@@ -29,6 +29,13 @@ bool is_output_name(std::string_view name);
 // Those of releases up to 0.4.0 have none.
 bool has_edition(std::string_view name);
 
+// A copy of a part of the run's replay in the exact model.
+std::string exact_part_name(const std::string& replay, const std::string& part);
+bool is_exact_part_name(std::string_view name);
+bool has_exact_parts(const Revision& revision);
+// The revision that adds those to `saved`, or null.
+const Revision* find_checked(std::span<const Revision> revisions, const Revision& saved);
+
 // Whether an object of that length gives what a revision counts. Only records can have grown since.
 bool has_length_of(const PartPrefix& counted, uint64_t bytes);
 

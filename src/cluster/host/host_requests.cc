@@ -176,6 +176,7 @@ void Host::answer(ControlChannel& client, const AskChange& request) {
   std::shared_lock lock(mutex_);
   HostRun& run = started_run();
   if (run.id() != request.run) throw std::runtime_error("the run has ended");
+  if (!run.header().replay_of.empty()) throw std::runtime_error("that is a replay, which takes no events");
   const int64_t start_unix_ns = run.header().start_unix_ns;
   std::future<ChangeOutcome> answer = run.request_change({"skein event", request.keys});
   lock.unlock();

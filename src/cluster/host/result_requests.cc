@@ -29,6 +29,8 @@ struct Answers {
     send(archive.keep_revision(request.run, request.revision));
   }
 
+  void operator()(const AskAddCheck& request) const { send(archive.add_check(request.run, request.replay)); }
+
   void operator()(const AskObject& request) const {
     archive.read(request.key, [&](std::string_view bytes) { send(Piece{.bytes = std::string(bytes)}); });
     send(Done{});

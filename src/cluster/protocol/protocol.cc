@@ -9,7 +9,7 @@ inline auto fields(Done& m) { return std::tie(m.notes); }
 inline auto fields(Failure& m) { return std::tie(m.kind, m.message); }
 inline auto fields(Reserve& m) { return std::tie(m.run); }
 inline auto fields(HostReserved& m) { return std::tie(m.least_order, m.cores, m.memory_bytes, m.machine); }
-inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop, m.packets); }
+inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop, m.packets, m.balances_afresh); }
 inline auto fields(HostForm& m) {
   return std::tie(m.speed, m.is_slow, m.rests, m.network_cores, m.has_front);
 }
@@ -61,6 +61,7 @@ inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }
 inline auto fields(AskKeepRevision& m) { return std::tie(m.run, m.revision); }
+inline auto fields(AskAddCheck& m) { return std::tie(m.run, m.replay); }
 inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
 inline auto fields(AskAdopt& m) { return std::tie(m.run); }
 inline auto fields(AskLeaveToHosts& m) { return std::tie(m.run); }

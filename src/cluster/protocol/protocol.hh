@@ -61,7 +61,8 @@ struct ReplayPlan {
   // A file of every real packet's Entry, as the blocks of a part, in order of time. It is not sent with the
   // plan: each side has its own path.
   std::filesystem::path entries;
-  uint64_t packets = 0;  // In that file.
+  uint64_t packets = 0;          // In that file.
+  bool balances_afresh = false;  // The file has no answers of the balancer's.
 };
 
 // What rehearsals showed of a host.
@@ -226,6 +227,9 @@ struct AskAdopt {
 struct AskKeepRevision {
   std::string run, revision;
 };
+struct AskAddCheck {
+  std::string run, replay;
+};
 struct AskDraft {
   std::string run;
   uint32_t least_hosts = 0;
@@ -362,7 +366,7 @@ using ControlMessage =
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
                  AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
-                 AskTakeOver, HandedOver, AskPassOn, AskAdopt, AskRestart>;
+                 AskTakeOver, HandedOver, AskPassOn, AskAdopt, AskRestart, AskAddCheck>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

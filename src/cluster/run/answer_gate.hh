@@ -9,9 +9,11 @@
 
 namespace skein {
 
-// A replay does not, but a run that is only given a table of packets does.
+// A replay has the answers of its run, unless its load is another. A run that is given a table of packets has
+// none.
 inline bool starts_controller(const RunPlan& plan, const Scenario& scenario) {
-  return scenario.control.has_controller() && (!plan.replay || plan.replay->run.empty());
+  return scenario.control.has_controller() &&
+         (!plan.replay || plan.replay->run.empty() || plan.replay->balances_afresh);
 }
 
 // Gives the timeline the controller's answers: those of the agreed log, or in a replay those of its run. Each

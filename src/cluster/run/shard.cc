@@ -96,7 +96,7 @@ ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bo
           plan_threads(network, demand, placement,
                        thread_request(network, plan, host, has_network, placement.shares[index_of(host)]))),
       end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {
-  require_sound_sample(network, demand);
+  if (!plan.replay || plan.replay->run.empty()) require_sound_sample(network, demand);
 }
 
 Shard::Shard(const ShardSetup& setup)

@@ -62,7 +62,6 @@ class Backdater {
     const uint8_t part = front_part_of(
         network_, owner_of(network_, slot, copy.course.node(), copy.course.column(), split_key_of(copy)));
     const Nanos in_page = time.time_since_epoch() % Feed::kPageSpan;
-    fates_.totals.synthetic_copied_late += copy.identity.parkings() > lead_.most_parkings ? 1 : 0;
     // It is made in place, since a copy of it would wait for those stores. No cache has the page.
     Copy& filed = lead_.feed.page(worker_, time).copies[part].emplace_back();
     __builtin_prefetch(reinterpret_cast<const char*>(&filed) + kWrittenAhead, 1);

@@ -50,13 +50,6 @@ BucketStore::BucketStore(const Network& network, unsigned workers, unsigned fron
     side = HugeArray<LinkState>{most_links};
     side.touch(foreseen);
   }
-  if (network.scenario().background.sample == 1) return;
-  noise.satellites = HugeArray<LumpNoise>{network.satellites()};
-  noise.satellites.touch(network.satellites());
-  for (HugeArray<NoiseStore::OfLink>& side : noise.links) {
-    side = HugeArray<NoiseStore::OfLink>{most_links};
-    side.touch(foreseen);
-  }
 }
 
 Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, EpochCursor& cursor)

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "dataplane/engine/load_store.hh"
-#include "dataplane/engine/noise_store.hh"
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/engine/watch_store.hh"
 #include "dataplane/exchange/engine_setup.hh"
@@ -110,7 +109,6 @@ struct BucketStore {
   uint32_t most_links = 0;
   LoadStore loads;
   WatchStore watches;
-  NoiseStore noise;
 };
 
 // One worker's buckets.
@@ -200,7 +198,6 @@ class Buckets {
   LinkTally passed_by(NodeId router) const;
   LoadStore& loads() { return store_.loads; }
   WatchStore& watches() { return store_.watches; }
-  NoiseStore& noise() { return store_.noise; }
   unsigned worker() const { return worker_; }
 
  private:

@@ -38,15 +38,6 @@ HWY_FLATTEN void deliver_all(std::span<Packet> due, RunTime window_start, const 
     }
     for (size_t at = 0; slack > Nanos{0} && at < packets.size(); ++at)
       delay_ns -= static_cast<uint64_t>(slack.count()) * std::bit_cast<Identity>(identities[at]).parkings();
-    if (fates.is_of_sample()) {
-      constexpr auto kUnit = static_cast<uint64_t>(Totals::kDelayUnit.count());
-      uint64_t squares = 0;
-      for (size_t at = 0; at < packets.size(); ++at) {
-        const uint64_t units = (to_ns(window_start) + offsets_ns[at] - identities[at][0]) / kUnit + 1;
-        squares += units * units;
-      }
-      fates.totals.synthetic_delay_squares += squares;
-    }
     fates.deliver(packets, {hops, delay_ns, digest});
   }
 }

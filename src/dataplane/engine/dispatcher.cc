@@ -178,12 +178,10 @@ void Dispatcher::route_waiting(const Slot& present, FarPackets<Far>& held) {
 // One that is parked into another slot is routed afresh there, and is not parked again whichever host that
 // gives. It was not in flight as that slot started, so in_flight = drop spares it.
 void Dispatcher::park_leaving(const Slot& present) {
-  uint64_t displaced = 0;
   for (Leaving& one : leaving_) {
     // A write to the buffer would have to take its cache line from other cores.
     Identity identity = buffers_[one.packet.buffer()];
     identity.note_parking();
-    displaced += displacement_.is_displaced(identity, one.time, *one.slot) ? 1 : 0;
     one.time += slack_;
     if (one.time < present_until_) [[likely]] {
       hand_over(one, identity);
@@ -192,7 +190,6 @@ void Dispatcher::park_leaving(const Slot& present) {
       add(std::move(one.packet), one.time, nullptr);
     }
   }
-  fates_.totals.synthetic_displaced += displaced;
   leaving_.clear();
   route_waiting(present, held_parked_);
 }

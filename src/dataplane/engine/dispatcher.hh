@@ -6,7 +6,6 @@
 
 #include "base/batch.hh"
 #include "dataplane/engine/census.hh"
-#include "dataplane/engine/displacement.hh"
 #include "dataplane/engine/far_packets.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
@@ -179,7 +178,6 @@ class Dispatcher {
   Nanos slack_;
   // A slab of the front has many more links to set up, and must keep time meanwhile.
   const Nanos prepare_ahead_ = setup_.is_front ? kSettleAhead : std::chrono::milliseconds{20};
-  Displacement displacement_{setup_.network.scenario(), setup_.demand};
   Batch<Waiting> waiting_;
   Batch<Leaving> leaving_{1024};
   EpochId epoch_{};

@@ -73,7 +73,6 @@ class Fates {
     return lump.bytes - lump.others_bytes;
   }
 
-  bool is_of_sample() const { return demand_.sample_weight() != 1; }
   // What some delivered packets add to the totals.
   struct Delivered {
     uint64_t hops = 0, delay_ns = 0, digest = 0;

@@ -19,16 +19,6 @@ Ticks wait_behind(TickTime busy_until, TickTime arrival, Nanos waited) {
   return std::max(busy_until - arrival, Ticks{0}) + waited;
 }
 
-LumpNoise::Arrival arrival_of(Lump lump, TickTime time, TickTime busy_before, TickTime busy_after,
-                              const Limiter& limiter) {
-  return {time,
-          busy_before,
-          busy_after,
-          limiter.queue,
-          limiter.time_for(lump.bytes),
-          limiter.time_for(lump.others_bytes)};
-}
-
 }  // namespace
 
 Forwarder::Forwarder(const Parts& parts)
@@ -42,8 +32,6 @@ Forwarder::Forwarder(const Parts& parts)
     watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
   if (parts.setup.network.scenario().control.measures())
     meter_.emplace(parts.setup.network, parts.buckets, parts.queues);
-  if (parts.setup.demand.sample_weight() != 1)
-    lumps_.emplace(parts.setup, parts.pools, parts.buckets.noise());
   if (parts.setup.limits_copies()) plain_hops_.end_spent_copies();
 }
 
@@ -54,10 +42,6 @@ void Forwarder::adopt(const Epoch& epoch) {
   if (meter_) {
     meter_->adopt(epoch);
     plain_hops_.count_in({&my_.buckets.link(0), meter_->links(), meter_->satellites()});
-  }
-  if (lumps_) {
-    lumps_->adopt(epoch);
-    plain_hops_.show_lumps_to(*lumps_, my_.setup.demand.has_whole_entries());
   }
   if (my_.desk == nullptr) downlinks_.adopt(epoch);
   plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
@@ -227,11 +211,6 @@ RunTime Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Na
   const std::optional<TickTime> enters =
       watch_ ? watch_->pass_router(node, reached, lump, entry_of(packet), waited.value_or(Nanos{0}))
              : my_.buckets.pass_router(node, reached, lump);
-  if (lumps_) {
-    lumps_->at_router(packet,
-                      arrival_of(lump, reached, busy_until, my_.buckets.routers()[index_of(node)].busy_until,
-                                 my_.buckets.limiter_between(node, node)));
-  }
   if (RealPacket* const real = enters ? in_front(packet) : nullptr)
     my_.desk->after_router(*real, node, reached, wait_behind(busy_until, reached, waited.value_or(Nanos{0})));
   if (!enters) {
@@ -318,11 +297,6 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
                false,
                Detail::kNone};
   const Buckets::Outcome& booking = hop.booking;
-  if (lumps_) {
-    lumps_->at_link(
-        hop.packet, link,
-        arrival_of(lump, enters, busy_until, my_.buckets.link_busy_until(link), epoch_->link_limiter(link)));
-  }
   if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(busy_until, enters));
   if (RealPacket* const real = in_front(hop.packet))
     my_.desk->after_link(*real, link, enters, wait_behind(busy_until, enters, waited));

@@ -9,7 +9,6 @@
 #include "dataplane/engine/front_desk.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/load_meter.hh"
-#include "dataplane/engine/lump_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
 #include "dataplane/engine/tap.hh"
@@ -61,7 +60,6 @@ class Forwarder final : CarefulHops, RouterQueueExits {
 
   void finish() {
     if (watch_) watch_->record();
-    if (lumps_) lumps_->record();
   }
   void add_to(Census& census) const {
     downlinks_.add_to(census);
@@ -144,7 +142,6 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Downlinks downlinks_;
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
   std::optional<LoadMeter> meter_;    // Only with record.loads or a controller.
-  std::optional<LumpMeter> lumps_;    // Only with a sample.
   Thinner thinner_{my_.setup.demand, my_.pools, my_.fates};
 };
 

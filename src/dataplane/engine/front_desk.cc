@@ -4,7 +4,6 @@
 
 #include "base/huge_array.hh"
 #include "dataplane/exchange/front_cut.hh"
-#include "dataplane/front/missing_gap.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -226,7 +225,6 @@ void FrontDesk::after_link(RealPacket& packet, uint32_t link, TickTime enters, T
 
 void FrontDesk::note_drop(RealPacket& packet, NodeId from, NodeId to) const {
   note_rough(packet, my_.lead.holes.has(my_.arrivals.now()));
-  note_rough(packet, lacks_gap(my_.network, *epoch_->slot, *hot_, packet.entry, from));
   if (from == to) {
     note_rough(packet, hot_->satellites[index_of(from)] == 0);
   } else if (const uint32_t link = epoch_->slot->find_link(from, to); link != kNoSuchLink) {

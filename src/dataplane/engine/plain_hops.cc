@@ -115,9 +115,8 @@ HWY_INLINE uint64_t find_terms(Loop& loop, const Addresses& block, size_t place,
   if constexpr (kExtras == Extras::kLumps) {
     const V own = bytes;
     const auto is_whole = hn::TestBit(course, hn::Set(d, Course::kOversize));
-    if (!loop.shows_whole)
-      not_plain =
-          hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
+    not_plain =
+        hn::IfThenElse(hn::Eq(own, hn::Zero(d)), not_plain, hn::And(course, hn::Set(d, kNotEvenWhole)));
     const V fractions =
         hn::Add(hn::Set(d, Lump::in_fractions(loop.weight)), bits<0, Lump::kFractionBits>(d, reached));
     bytes = hn::IfThenElse(
@@ -201,13 +200,9 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   const V reached = term(terms.reached);
   const V router_room = hn::Sub(hn::Add(reached, router_wait), router_busy);
   if constexpr (kExtras == Extras::kLumps) router_burst = hn::Add(router_burst, term(terms.others_in_router));
-  const V router_idle = hn::Sub(reached, router_busy);
   router_busy = hn::Add(hn::Max(router_busy, hn::Sub(reached, router_burst)), term(terms.in_router));
   const V enters = hn::Max(reached, router_busy);
   const V link_room = hn::Sub(hn::Add(enters, term(terms.longest_wait)), link_busy);
-  // The LumpMeter must see those that wait.
-  if (kExtras == Extras::kLumps && is_any_negative(d, hn::Or(router_idle, hn::Sub(enters, link_busy))))
-    return false;
   link_busy =
       hn::Add(hn::Max(link_busy, kExtras != Extras::kNone ? hn::Sub(enters, term(terms.burst)) : enters),
               term(terms.on_link));
@@ -247,13 +242,6 @@ HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
   end_in(loop.leavers.refused, loop, place);
 }
 
-HWY_INLINE void show_router(Loop& loop, size_t place, TickTime before, TickTime after) {
-  const Terms& terms = loop.terms;
-  loop.lumps->at_router(loop.due[place],
-                        {TickTime{Ticks{terms.reached[place]}}, before, after, loop.satellite.queue,
-                         Ticks{terms.in_router[place]}, Ticks{terms.others_in_router[place]}});
-}
-
 // As hop_together(), for one packet, which it may also drop. A vector with one lane would take twice as long.
 template <Extras kExtras>
 HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
@@ -279,7 +267,6 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   };
   if (loop.satellite.is_full(router.busy_until, reached)) [[unlikely]] {
     if (!router.lets_pass(reached) || !is_sure(loop.satellite.queue, router.busy_until)) return false;
-    if constexpr (kExtras == Extras::kLumps) show_router(loop, place, router.busy_until, router.busy_until);
     refuse(loop, place, nullptr);
     return true;
   }
@@ -287,15 +274,6 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   if (is_link_full ? !link.lets_pass(enters) || !is_sure(link.longest_wait, link_busy) : passed > until)
     return false;
 
-  if constexpr (kExtras == Extras::kLumps) {
-    const bool is_shown = loop.shows_whole && loop.due[place].course.is_oversize();
-    if (is_shown || router.busy_until > reached) show_router(loop, place, router.busy_until, router_busy);
-    if (stays != 0 && (is_shown || link_busy > enters)) {
-      loop.lumps->at_link(loop.due[place], static_cast<uint32_t>(&link - loop.links),
-                          {enters, link_busy, is_link_full ? link_busy : now_busy, link.longest_wait,
-                           Ticks{terms.on_link[place]}, Ticks{terms.others_on_link[place]}});
-    }
-  }
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);
   if (is_link_full) [[unlikely]] {

@@ -6,7 +6,6 @@
 
 #include "base/batch.hh"
 #include "dataplane/engine/buckets.hh"
-#include "dataplane/engine/lump_meter.hh"
 #include "dataplane/engine/timing_wheel.hh"
 
 namespace skein {
@@ -77,12 +76,6 @@ class PlainHops {
     uint64_t seed = 0;
   };
   void lose_by(Losses losses) { loop_.losses = losses; }
-  // Under a sample, in each epoch. It sees the packets that wait, and with `all_whole` any that run whole.
-  void show_lumps_to(LumpMeter& meter, bool all_whole) {
-    loop_.lumps = &meter;
-    loop_.links = &buckets_.link(0);
-    loop_.shows_whole = all_whole;
-  }
 
   // For the front: see HopBudget.
   void end_spent_copies() { loop_.ends_spent = true; }
@@ -110,10 +103,8 @@ class PlainHops {
     RouterState* routers = nullptr;
     Limiter satellite;
     uint32_t satellites = 0;
-    bool has_bursts = false, ends_spent = false, shows_whole = false;
+    bool has_bursts = false, ends_spent = false;
     double weight = 1;  // Of every plain packet.
-    LumpMeter* lumps = nullptr;
-    const LinkState* links = nullptr;  // The first, if there is that meter.
     Tallies tallies;
     Losses losses;
     std::span<Packet> due;  // From the present block on.

@@ -16,9 +16,6 @@ struct Background {
   // The share of the open-loop packets that is born, which lets a small machine carry any load at true link
   // rates. It is 1 because those packets come in lumps. Lower it if a run does not fit: journal/a-sample.md.
   double sample = 1;
-  // What the totals of the packets that ran cannot tell of the whole load. Each includes those before it.
-  enum class Withheld : uint8_t { kNothing, kDelay, kShares };
-  Withheld withheld = Withheld::kNothing;
 
   // How far the synthetic packets run ahead of the real ones, which then wait for no worker. It is 0 because
   // real packets no longer alter the background far from where they meet. Set it if stalls or bursts of load

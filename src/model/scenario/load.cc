@@ -86,20 +86,10 @@ void warn_of_slowed_links(Reading& reading) {
                   scale, slowest_bps / 1e6, 100 * std::min(real_bps / slowest_bps, 1.0)));
 }
 
-// The verdict bounds the error of a sample or of slack over all packets, so one demand's could be any size.
-bool records_demands(Reading& reading, Section& record) {
-  const Scenario& scenario = reading.scenario;
+bool has_demands_table(const Scenario& scenario, Section& record) {
   const bool has_matrix =
       std::ranges::any_of(scenario.traffic, [](const Traffic& one) { return one.matrix != nullptr; });
-  if (!(record.has("demands") ? record.flag("demands", false) : has_matrix) || scenario.demands == 0)
-    return false;
-  if (scenario.background.sample == 1 && !scenario.background.has_slack()) return true;
-  const std::string cause = fmt::format("{} can put one demand's figures far out",
-                                        scenario.background.has_slack() ? "slack" : "a sample");
-  if (record.has("demands"))
-    record.refuse("demands", cause + "; run without it, or set record.demands = false");
-  reading.warn("the result has no demands.csv, because " + cause);
-  return false;
+  return (record.has("demands") ? record.flag("demands", false) : has_matrix) && scenario.demands > 0;
 }
 
 void read_record(Reading& reading, Section& section) {
@@ -108,7 +98,9 @@ void read_record(Reading& reading, Section& section) {
   scenario.record_buckets = section.flag("buckets", false);
   scenario.record_pcap = section.flag("pcap", false);
   scenario.control.records_loads = section.has("loads") && section.flag("loads", false);
-  scenario.record_demands = records_demands(reading, section);
+  scenario.has_demands_table = has_demands_table(scenario, section);
+  scenario.record_demands =
+      scenario.has_demands_table && scenario.background.sample == 1 && !scenario.background.has_slack();
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,

@@ -122,7 +122,6 @@ void prepare_sample(Reading& reading) {
   const auto sampled = std::ranges::count_if(scenario.traffic, &Traffic::can_be_sampled);
   if (sampled == 0)
     return reading.warn("background.sample: no traffic here can be sampled, so all of it runs whole");
-  bool has_long_lumps = false;
   for (const auto& [links, bytes] : largest_sampled_sizes(scenario)) {
     TerminalSettings& settings = scenario.terminal_groups[links.first].settings;
     BucketSpec& bucket = links.second == Direction::kUp ? settings.up : settings.down;
@@ -132,19 +131,6 @@ void prepare_sample(Reading& reading) {
     const uint32_t others_bytes = lump_bytes(bytes, 1 / scenario.background.sample) - bytes;
     const bool is_long = 8 * others_bytes > kShortLumpS * bucket.rate_bps;
     if (!is_long && !chooses_whole_flows(scenario)) bucket.burst_bytes += others_bytes;
-    has_long_lumps |= is_long;
-  }
-  if (sampled < std::ssize(scenario.traffic)) {
-    scenario.background.withheld = Background::Withheld::kShares;
-    reading.warn(
-        "background.sample: the result has no synthetic delay or share lost, because some entries run whole");
-  } else if (chooses_whole_flows(scenario)) {
-    scenario.background.withheld = Background::Withheld::kShares;
-  } else if (has_long_lumps) {
-    scenario.background.withheld = Background::Withheld::kDelay;
-    reading.warn(
-        "background.sample: the result has no synthetic delay, because lumps take over 1 ms of terminals' "
-        "own links");
   }
 }
 
@@ -190,13 +176,15 @@ std::vector<BucketSpec> LumpRules::TerminalLinks::buckets() const {
   return all;
 }
 
-LumpRules::LumpRules(const Scenario& scenario)
+LumpRules::LumpRules(const Scenario& scenario, bool with_changes)
     : satellite_{"a satellite", scenario.satellite},
       isl_{"a link between satellites", scenario.isl},
       antenna_{"a gateway's link", scenario.gateway.bucket, scenario.gateway.reach.rate_at_min_elevation} {
   for (const Traffic& traffic : scenario.traffic) {
     if (traffic.can_be_sampled) largest_bytes_ = std::max<double>(largest_bytes_, largest_size(traffic));
   }
+  if (!scenario.control.command.empty())
+    least_.raise(1, "a controller would route by lumps, and the exact model could not ask it again");
   if (largest_bytes_ == 0) return;
   for (const auto& [links, bytes] : largest_sampled_sizes(scenario)) {
     const TerminalGroup& group = scenario.terminal_groups[links.first];
@@ -210,7 +198,9 @@ LumpRules::LumpRules(const Scenario& scenario)
                                {1},
                                {usual.queue}});
   }
-  for (const Event& event : scenario.events) note(event);
+  const auto counts = [&](const Event& event) { return with_changes || !event.is_change(); };
+  for (const Event& event : scenario.events)
+    if (counts(event)) note(event);
   for (const Gateway& gateway : scenario.gateways) gateways_.push_back(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) endpoints_.push_back(endpoint.name);
   std::ranges::sort(gateways_);
@@ -223,7 +213,8 @@ LumpRules::LumpRules(const Scenario& scenario)
     include(Shared{"a link in a table", {listed_bps, scenario.isl.queue}}, least_);
     isl_.bucket.rate_bps = std::min(isl_.bucket.rate_bps, listed_bps);  // An event may take a share of it.
   }
-  for (const Event& event : scenario.events) include(event, least_);
+  for (const Event& event : scenario.events)
+    if (counts(event)) include(event, least_);
   for (const Event& event : queues_at_least_rates(scenario.events, gateways_)) include(event, least_);
 }
 

@@ -69,12 +69,13 @@ class LumpRules {
     std::vector<BucketSpec> buckets() const;
   };
 
-  explicit LumpRules(const Scenario& scenario);
+  // A live event has been judged by least_with(), so a scenario that logs one is judged without it.
+  explicit LumpRules(const Scenario& scenario, bool with_changes = true);
 
   // For the buckets between routers, with the scenario's events.
   const LeastSample& least() const { return least_; }
   // For an event that comes during the run. It takes any terminal's link that it alters to be nearly full.
-  // Between routers it is judged alone, since the verdict sees what lumps do there.
+  // Between routers it is judged alone, since the exact check sees what lumps do there.
   LeastSample least_with(const Event& event) const;
   // Once such an event has been made.
   void note(const Event& event);

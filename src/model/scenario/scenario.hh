@@ -473,7 +473,8 @@ struct Scenario {
   bool record_buckets = false;
   // What became of each demand's packets. Without a matrix it is off, because it slows the workers. Turn it
   // on to tell traffic entries apart: journal/demand-matrices.md.
-  bool record_demands = false;
+  // Under a sample or slack the run does not record them: the result has the exact model's.
+  bool has_demands_table = false, record_demands = false;
   Study study;
   size_t reading_bytes = 0;  // About how much memory the files that it names take, to hold and to read.
 };

@@ -143,7 +143,7 @@ void include_links(const LumpRules::TerminalLinks& links, const LinkUses& uses, 
 }  // namespace
 
 LeastSample least_sample(const Network& network, const Demand& demand) {
-  const LumpRules rules{network.scenario()};
+  const LumpRules rules{network.scenario(), /*with_changes=*/false};
   LeastSample least = rules.least();
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
     if (least.sample >= 1) break;

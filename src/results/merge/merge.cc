@@ -33,10 +33,10 @@ RunHeader header_of(const ResultSources& sources, std::span<const Part> parts) {
 }
 
 PacketTally tally_packets(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
-                          const fs::path* folder, Selection selection) {
-  if (sources.proof.empty()) return merge_packets(header, parts, nullptr, folder, selection);
+                          std::span<const Part> exact, const fs::path* folder, Selection selection) {
+  if (sources.proof.empty()) return merge_packets(header, parts, nullptr, exact, folder, selection);
   const Part proof{PartFile(sources.proof)};
-  return merge_packets(header, parts, proof.facts.ended ? &proof : nullptr, folder, selection);
+  return merge_packets(header, parts, proof.facts.ended ? &proof : nullptr, exact, folder, selection);
 }
 
 // Files that were saved late are missing no more. And every application leaves some, if only its empty logs,
@@ -52,14 +52,14 @@ void account_for_files(HostFacts& host, const HostGroup& with_files, Evidence& e
 }
 
 Summary summarize(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
-                  PacketTally packets) {
+                  PacketTally packets, const Summary* exact) {
   Evidence evidence{std::move(packets), find_disputed_epoch(parts), std::vector<RunTime>(header.endpoints)};
   evidence.absent = sources.absent;
+  evidence.exact = exact;
   std::vector<HostFacts> hosts;
   for (const Part& part : parts) {
     hosts.push_back(part.facts);
     evidence.brief_stalls[part.facts.host] = part.brief_stalls;
-    for (const auto& [subject, sum] : part.lump_errors.by_subject) evidence.lump_errors.add(sum);
     // Format 1 had the files in the part itself.
     if (sources.with_files && part.format > 1) account_for_files(hosts.back(), *sources.with_files, evidence);
     for (size_t endpoint = 0; endpoint < std::min<size_t>(header.endpoints, part.last_entry.size());
@@ -90,17 +90,34 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   return summary;
 }
 
+// A run's replay in the exact model. It has no parts if the run has not been checked.
+struct ExactRun {
+  explicit ExactRun(const ResultSources& sources)
+      : parts(read_parts(sources.exact_parts)), header(header_of(sources, parts)) {
+    if (!parts.empty()) summary = summarize({}, header, parts, {}, nullptr);
+  }
+  const Summary* if_checked() const { return parts.empty() ? nullptr : &summary; }
+  SyntheticSide side_or(SyntheticSide own) const {
+    return parts.empty() ? own : SyntheticSide{header, parts, summary};
+  }
+
+  std::vector<Part> parts;
+  RunHeader header;
+  Summary summary;  // Its real packets are not counted.
+};
+
 }  // namespace
 
 Summary merge_result(const ResultSources& sources, const fs::path& folder, Selection selection) {
   std::vector<Part> file_parts;
   const std::vector<Part> parts = read_parts(sources.parts, &file_parts);
   const RunHeader header = header_of(sources, parts);
+  const ExactRun exact(sources);
   fs::create_directories(folder / "apps");
   fs::remove(folder / "summary.json");
 
   auto tables = std::async(std::launch::async, [&] { write_tables(header, parts, folder, selection); });
-  PacketTally packets = tally_packets(sources, header, parts, &folder, selection);
+  PacketTally packets = tally_packets(sources, header, parts, exact.parts, &folder, selection);
   tables.get();
   write_waits(header, parts, folder);
   write_stalls(header, parts, folder);
@@ -112,12 +129,13 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
     if (!sources.mirrors.empty()) add_log_ends(parts, folder / "apps");
   }
 
-  Summary summary = summarize(sources, header, parts, std::move(packets));
+  Summary summary = summarize(sources, header, parts, std::move(packets), exact.if_checked());
   restore_host_states(summary, sources.saved_summary);
-  write_one_sides_tables(header, parts, summary, folder);
-  summary.users = merge_users(header, parts, summary, &folder);
-  if (selection.is_whole()) write_demands(header, parts, summary, folder);
-  if (selection.is_whole()) write_loads(header, parts, summary, folder);
+  const SyntheticSide side = exact.side_or({header, parts, summary});
+  write_one_sides_tables(header, parts, summary, side, folder);
+  summary.users = merge_users(side.header, side.parts, side.summary, &folder);
+  if (selection.is_whole()) write_demands(side.header, side.parts, side.summary, folder);
+  if (selection.is_whole()) write_loads(side.header, side.parts, side.summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {
     if (name == kRoundingEntry) continue;
@@ -131,9 +149,12 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
 Summary merge_summary(const ResultSources& sources) {
   const std::vector<Part> parts = read_parts(sources.parts);
   const RunHeader header = header_of(sources, parts);
-  Summary summary =
-      summarize(sources, header, parts, tally_packets(sources, header, parts, nullptr, Selection::excerpt()));
-  summary.users = merge_users(header, parts, summary, nullptr);
+  const ExactRun exact(sources);
+  Summary summary = summarize(
+      sources, header, parts,
+      tally_packets(sources, header, parts, exact.parts, nullptr, Selection::excerpt()), exact.if_checked());
+  const SyntheticSide side = exact.side_or({header, parts, summary});
+  summary.users = merge_users(side.header, side.parts, side.summary, nullptr);
   return summary;
 }
 

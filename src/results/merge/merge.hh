@@ -30,6 +30,8 @@ struct ResultSources {
   std::vector<std::filesystem::path> outputs;
   HostGroup with_output;
   HostGroup with_rescued_files;  // Those of `with_files` whose files were found on their disks afterwards.
+  std::vector<PartSource>
+      exact_parts;  // If the run has been checked: those of its replay in the exact model.
 };
 
 // Writes the result's files into `folder`, all but report.html, with summary.json last. The same sources give

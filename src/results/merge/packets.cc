@@ -1,5 +1,7 @@
 #include "results/merge/packets.hh"
 
+#include <fmt/format.h>
+
 #include <mutex>
 
 #include "base/csv_writer.hh"
@@ -26,7 +28,7 @@ struct Window {
   void start(const PacketTally& none) {
     tally = none;
     pairs.clear();
-    rough.clear();
+    checks.clear();
     errors.clear();
     flows.clear();
     delays.clear();
@@ -34,10 +36,11 @@ struct Window {
   }
 
   Flows flows;
-  PacketJoin packets;
-  PacketTally tally;  // Without its pairs.
+  PacketJoin packets, exact_packets;
+  std::vector<Ending> in_exact_model;  // In the order of `packets`.
+  PacketTally tally;                   // Without its pairs.
   TallyMap<NodePair, LateShare> pairs;
-  TallyMap<NodePair, RoughShare> rough;
+  TallyMap<NodePair, PairCheck> checks;
   std::vector<Nanos> errors;
   Delays delays;
   std::string rows;
@@ -106,7 +109,7 @@ bool is_late(const Ending& packet, const Ending* exact) {
 void count(Window& window, const RunHeader& header, const Ending& packet, const Ending* exact) {
   PacketTally& tally = window.tally;
   tally.fates.add(packet.fate);
-  tally.notes.add(header, packet);
+  tally.notes.add(packet);
   if (packet.detail == Detail::kEmulator) ++tally.emulator_drops;
   if (packet.detail == Detail::kUnconfirmed) ++tally.unconfirmed;
   if (is_endpoint(header, packet.entry.from))
@@ -116,17 +119,32 @@ void count(Window& window, const RunHeader& header, const Ending& packet, const 
   if (packet.lateness() > kLateAfter) ++tally.unpunctual;
   if (tally.proof && exact) tally.proof->add(header, packet, *exact);
   if (packet.slip > Nanos{0}) ++tally.slipped;
-  if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to)) {
+  if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to))
     window.pairs.at({packet.entry.from, packet.entry.to}).add(packet, late);
-    if (!header.background.is_exact())
-      window.rough.at({packet.entry.from, packet.entry.to}) += {packet.is_rough ? 1U : 0U, 1};
-  }
   if (packet.fate != Fate::kDelivered) {
     if (late) ++tally.late_drops;
     return;
   }
   window.errors.push_back(packet.lateness());
   if (packet.released < packet.due) ++tally.early;
+}
+
+void read_exact_model(Window& window, std::span<const Part> exact, KeyRange keys) {
+  PacketTally ignored;
+  window.in_exact_model.clear();
+  window.exact_packets.join(exact, keys, ignored,
+                            [&](const Ending& packet) { window.in_exact_model.push_back(packet); });
+}
+
+// After a stop, the two models no longer have the same synthetic traffic.
+void check(Window& window, const RunHeader& header, const Ending& packet, size_t place, RunTime stop) {
+  const Entry& entry = packet.entry;
+  if (place >= window.in_exact_model.size() || window.in_exact_model[place].entry.id != entry.id)
+    throw std::runtime_error(fmt::format("the exact model has no packet {}", index_of(entry.id)));
+  const Ending& exact = window.in_exact_model[place];
+  if (is_endpoint(header, entry.from) && is_endpoint(header, entry.to) &&
+      std::max(packet.due, exact.due) < stop)
+    window.checks.at({entry.from, entry.to}).add(packet, exact);
 }
 
 void add(PacketTally& sum, const PacketTally& later) {
@@ -193,7 +211,8 @@ Nanos run_length(std::span<const Part> parts) {
 }  // namespace
 
 PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, const Part* proof,
-                          const std::filesystem::path* folder, Selection selection) {
+                          std::span<const Part> exact_parts, const std::filesystem::path* folder,
+                          Selection selection) {
   const Cells cells(header);
   const Nanos interval = flow_interval(std::min(header.duration, run_length(parts)));
   const RunTime known_until = exact_until(header, parts);
@@ -206,7 +225,11 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
     Window window = spares.take();
     window.start(none);
     const ExactEndings exact_endings(known_until, proof, keys);
+    if (!exact_parts.empty()) read_exact_model(window, exact_parts, keys);
+    size_t place = 0;
     window.packets.join(parts, keys, window.tally, [&](const Ending& packet) {
+      if (!exact_parts.empty())
+        check(window, header, packet, place++, exact_parts.front().header.value().replay_stop);
       const Ending* const exact = exact_endings.of(packet);
       count(window, header, packet, exact);
       if (folder == nullptr) return;
@@ -227,7 +250,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   const auto take = [&](Window window) {
     add(tally, window.tally);
     for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;
-    for (const auto& [ends, share] : window.rough) tally.rough[ends] += share;
+    for (const auto& [ends, figures] : window.checks) tally.checks[ends] += figures;
     for (const Nanos error : window.errors) {
       errors.add(error);
       tally.worst_error = std::max(tally.worst_error, error);

@@ -77,7 +77,6 @@ void absorb(Part& part, const Record& record) {
                           if (stall.is_brief() && stall.length >= kStallFeltAfter)
                             part.brief_stalls.push_back(stall);
                         },
-                        [&](const LumpError& error) { part.lump_errors.add(error); },
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const FileOutdated& file) { part.outdated.push_back(file); },
                         [&](const FileTime& file) { part.file_times.push_back(file); },

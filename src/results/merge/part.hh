@@ -73,7 +73,6 @@ struct Part {
   HostFacts facts;
   NodeSums nodes;
   RealDrops real_drops;
-  LumpErrors lump_errors;
   std::vector<AppliedChange> changes;
   std::vector<SecondTotals> seconds;
   std::vector<HostStall> brief_stalls;         // Those of kStallFeltAfter or more.

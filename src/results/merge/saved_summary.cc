@@ -30,6 +30,8 @@ std::string to_json_as_saved(const Summary& summary, std::string_view saved) {
   if (saved.empty()) return to_json(summary);
   Json json = Json::parse(to_json(summary));
   restore(json, Json::parse(saved));
+  // Keys that are no longer written would come in another order.
+  if (nlohmann::json(json) == nlohmann::json::parse(saved)) return std::string{saved};
   return json.dump(2) + '\n';
 }
 

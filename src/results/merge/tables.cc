@@ -162,24 +162,32 @@ class Tables {
         });
   }
 
-  // Every real packet has its row, whatever its side.
-  void seconds(const Summary& summary) const {
-    std::vector<std::pair<HostId, SecondTotals>> all;
+  // Every real packet has its row, whatever its side. The exact model may have had other hosts than the run.
+  void seconds(const Summary& summary, const SyntheticSide& synthetic) const {
+    std::map<std::pair<uint32_t, HostId>, SecondTotals> all;
     for (const Part& part : parts_) {
-      const RunTime until = counted_until(part, summary);
       for (SecondTotals totals : part.seconds) {
-        if (RunTime{std::chrono::seconds{totals.second}} >= until) {
-          totals.offered = totals.real_offered;
-          totals.delivered = totals.real_delivered;
-          totals.dropped = totals.real_dropped;
-        }
-        all.emplace_back(part.facts.host, totals);
+        totals.offered = totals.real_offered;
+        totals.delivered = totals.real_delivered;
+        totals.dropped = totals.real_dropped;
+        all[{totals.second, part.facts.host}] = totals;
       }
     }
-    std::ranges::stable_sort(all, {}, [](const auto& row) { return row.second.second; });
+    for (const Part& part : synthetic.parts) {
+      const bool is_checked = summary.exact_check.has_value();
+      const RunTime until = is_checked ? kNever : counted_until(part, summary);
+      const HostId host = is_checked ? std::min(part.facts.host, parts_.back().facts.host) : part.facts.host;
+      for (const SecondTotals& totals : part.seconds) {
+        if (RunTime{std::chrono::seconds{totals.second}} >= until) continue;
+        SecondTotals& sum = all[{totals.second, host}];
+        sum.offered += totals.offered - totals.real_offered;
+        sum.delivered += totals.delivered - totals.real_delivered;
+        sum.dropped += totals.dropped - totals.real_dropped;
+      }
+    }
     std::string rows = "second,host,offered,delivered,dropped,releases,late,out_of_order\n";
-    for (const auto& [host, totals] : all)
-      append_row(rows, totals.second, cells_(host), totals.offered, totals.delivered, totals.dropped,
+    for (const auto& [place, totals] : all)
+      append_row(rows, place.first, cells_(place.second), totals.offered, totals.delivered, totals.dropped,
                  totals.releases, totals.late, totals.out_of_order);
     write_file(folder_ / "seconds.csv", rows);
   }
@@ -205,6 +213,20 @@ class Tables {
       append_row(rows, cells_(NodeId{node}), net(sum.packets), net(sum.bytes), sum.queue_full, sum.no_link);
     }
     write_file(folder_ / "nodes.csv", rows);
+  }
+
+  void exact_check(const Summary& summary) const {
+    if (!summary.exact_check) {
+      std::filesystem::remove(folder_ / "exact_check.csv");
+      return;
+    }
+    std::string rows = "from,to,packets,lost,exact_lost,mean_delay_ns,exact_mean_delay_ns,agrees\n";
+    for (const auto& [from, to, figures] : summary.exact_check->pairs) {
+      const PairFigures &run = figures.run, &exact = figures.exact;
+      append_row(rows, csv_cell(from), csv_cell(to), run.packets(), run.lost, exact.lost, run.mean(run.delay),
+                 exact.mean(exact.delay), figures.agrees());
+    }
+    write_file(folder_ / "exact_check.csv", rows);
   }
 
   void places() const {
@@ -277,10 +299,10 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
 }
 
 void write_one_sides_tables(const RunHeader& header, std::span<const Part> parts, const Summary& summary,
-                            const std::filesystem::path& folder) {
-  const Tables tables(header, parts, folder);
+                            const SyntheticSide& synthetic, const std::filesystem::path& folder) {
+  const Tables tables(header, parts, folder), of_synthetic(synthetic.header, synthetic.parts, folder);
   if (header.record_buckets) {
-    tables.buckets(summary);
+    of_synthetic.buckets(synthetic.summary);
   } else {
     std::filesystem::remove(folder / "buckets.csv");
   }
@@ -293,8 +315,9 @@ void write_one_sides_tables(const RunHeader& header, std::span<const Part> parts
     std::filesystem::remove(folder / "handovers_after_end.csv");
   }
   tables.handovers("handovers.csv", RunTime::min(), end);
-  tables.seconds(summary);
-  tables.nodes(summary);
+  tables.seconds(summary, synthetic);
+  of_synthetic.nodes(synthetic.summary);
+  tables.exact_check(summary);
 }
 
 std::optional<EpochId> find_disputed_epoch(std::span<const Part> parts) {

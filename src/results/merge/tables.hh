@@ -5,6 +5,7 @@
 
 #include "results/merge/part.hh"
 #include "results/merge/selection.hh"
+#include "results/merge/synthetic_side.hh"
 #include "results/verdict/summary.hh"
 
 namespace skein {
@@ -14,7 +15,7 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
                   Selection selection);
 // Those to which both sides of a partition would add the same packets or links: see parted_totals.hh.
 void write_one_sides_tables(const RunHeader& header, std::span<const Part> parts, const Summary& summary,
-                            const std::filesystem::path& folder);
+                            const SyntheticSide& synthetic, const std::filesystem::path& folder);
 
 // The first epoch whose digest differs between hosts.
 std::optional<EpochId> find_disputed_epoch(std::span<const Part> parts);

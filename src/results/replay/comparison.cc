@@ -9,15 +9,15 @@ namespace skein {
 // A degraded run has said already that its answer is not the model's.
 int replay_status(Verdict of_run, ReplayFindings found, bool strict) {
   if (of_run < Verdict::kDegraded && found.differs) return Comparison::kDiffersStatus;
-  if (of_run < Verdict::kLate && !found.has_judged) return exit_status_of(Verdict::kIncomplete);
+  if (of_run <= Verdict::kUsable && !found.has_judged) return exit_status_of(Verdict::kIncomplete);
   return exit_status_of(std::max(of_run, found.is_late ? Verdict::kLate : Verdict::kValid), strict);
 }
 
 std::string_view replay_outcome(Verdict of_run, int status) {
   if (status == 0) return "passed";
   if (status == Comparison::kDiffersStatus) return "differs";
-  if (of_run < Verdict::kLate && status == exit_status_of(Verdict::kIncomplete)) return "not_judged";
-  return name_of(std::max(of_run, Verdict::kLate));
+  if (of_run <= Verdict::kUsable && status == exit_status_of(Verdict::kIncomplete)) return "not_judged";
+  return name_of(of_run <= Verdict::kUsable ? Verdict::kLate : of_run);
 }
 
 Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder, bool strict)

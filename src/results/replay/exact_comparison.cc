@@ -34,31 +34,6 @@ std::string in_ms(std::optional<Nanos> span) {
 
 }  // namespace
 
-void PairFigures::add(const Ending& packet) {
-  if (!has_arrived(packet)) {
-    ++lost;
-    return;
-  }
-  ++arrived;
-  delay += packet.due - packet.entry.sent;
-  wait += packet.wait;
-}
-
-std::optional<Nanos> PairFigures::mean(Nanos sum) const {
-  return arrived == 0 ? std::nullopt : std::optional(sum / static_cast<int64_t>(arrived));
-}
-
-std::optional<Nanos> ExactComparison::Pair::delay_off() const {
-  if (run.arrived == 0 || exact.arrived == 0) return std::nullopt;
-  return *run.mean(run.delay) - *exact.mean(exact.delay);
-}
-
-bool ExactComparison::Pair::agrees() const {
-  return std::chrono::abs(delay_off().value_or(Nanos{0})) <= kMostDelayOff &&
-         (std::abs(loss_off()) <= kMostLossOff ||
-          is_loss_within_sampling_error(run.lost + run.arrived, run.lost, exact.lost));
-}
-
 ExactComparison::ExactComparison(const Recording& recording, const std::filesystem::path& exact_folder,
                                  bool strict)
     : header_(recording.header),
@@ -70,9 +45,7 @@ ExactComparison::ExactComparison(const Recording& recording, const std::filesyst
     if (!run_.can_judge(recorded, exact) || !is_endpoint(header_, entry.from) ||
         !is_endpoint(header_, entry.to))
       return;
-    Pair& pair = pairs_[{entry.from, entry.to}];
-    pair.run.add(recorded);
-    pair.exact.add(exact);
+    pairs_[{entry.from, entry.to}].add(recorded, exact);
   });
 }
 
@@ -97,9 +70,16 @@ bool ExactComparison::synthetic_agrees() const {
          is_loss_within_sampling_error(run.offered, run.lost, expected);
 }
 
+// With no pair, the synthetic figures are judged, unless the result has taken the exact model's.
 std::optional<bool> ExactComparison::agrees() const {
   if (!pairs_.empty()) return differing() == 0;
+  if (run_.is_checked) return true;
   return has_synthetic() ? std::optional{synthetic_agrees()} : std::nullopt;
+}
+
+// This comparison is what such a run lacked.
+Verdict ExactComparison::verdict() const {
+  return run_.verdict == Verdict::kUnchecked ? Verdict::kValid : run_.verdict;
 }
 
 ExactComparison::Errors ExactComparison::errors() const {
@@ -119,11 +99,11 @@ ExactComparison::Errors ExactComparison::errors() const {
 }
 
 int ExactComparison::exit_status() const {
-  return replay_status(run_.verdict, {.has_judged = agrees().has_value(), .differs = agrees() == false},
+  return replay_status(verdict(), {.has_judged = agrees().has_value(), .differs = agrees() == false},
                        strict_);
 }
 
-std::string_view ExactComparison::outcome() const { return replay_outcome(run_.verdict, exit_status()); }
+std::string_view ExactComparison::outcome() const { return replay_outcome(verdict(), exit_status()); }
 
 std::string ExactComparison::text() const {
   std::string text =
@@ -138,8 +118,9 @@ std::string ExactComparison::text() const {
         in_ms(exact_synthetic_.mean_delay));
   }
   if (pairs_.empty()) {
-    return text + fmt::format("{}: no pair of endpoints has a packet to compare{}\n", outcome(),
-                              has_synthetic() ? ", so the synthetic ones were judged" : "");
+    return text +
+           fmt::format("{}: no pair of endpoints has a packet to compare{}\n", outcome(),
+                       has_synthetic() && !run_.is_checked ? ", so the synthetic ones were judged" : "");
   }
 
   const auto name_of_pair = [&](const NodePair& ends) {
@@ -155,7 +136,7 @@ std::string ExactComparison::text() const {
   };
   add_row("pair", "packets", "run", "exact", "run", "exact", "run", "exact", "");
   for (const auto& [ends, pair] : pairs_) {
-    const auto& [run, exact] = pair;
+    const PairFigures &run = pair.run, &exact = pair.exact;
     add_row(name_of_pair(ends), run.lost + run.arrived, in_ms(run.mean(run.delay)),
             in_ms(exact.mean(exact.delay)), in_ms(run.mean(run.wait)), in_ms(exact.mean(exact.wait)),
             fmt::format("{:.2f}", 100 * run.loss()), fmt::format("{:.2f}", 100 * exact.loss()),

@@ -63,13 +63,15 @@ RunFacts::RunFacts(const fs::path& folder) try {
   in_order = exact || (summary.at("part_format") > 3 && summary.at("releases").at("out_of_order") == 0 &&
                        summary.at("real").at("slipped") == 0);
   real_packets = summary.at("real").at("offered");
-  const auto& counts = summary.at("synthetic");
+  is_checked = summary.contains("exact_check") && !summary["exact_check"].is_null();
+  const auto& counts = is_checked ? summary["exact_check"].at("synthetic_as_run") : summary.at("synthetic");
   synthetic.offered = counts.at("offered");
   synthetic.lost = synthetic.offered - counts.at("delivered").get<uint64_t>();
-  const auto& delay = counts.at(counts.contains("rough_delay_ns") ? "rough_delay_ns" : "mean_delay_ns");
+  const auto& delay = counts.at("mean_delay_ns");
   if (!delay.is_null() && synthetic.lost < synthetic.offered)
     synthetic.mean_delay = Nanos{delay.get<int64_t>()};
-  synthetic.is_mixed = counts.contains("mixed");
+  synthetic.is_mixed = counts.contains("mixed") ||
+                       (summary.contains("exact_check") && summary.at("background").contains("sample"));
   digest = counts.at("digest");
   end = run_time(summary.at("time_ns").get<int64_t>());
   if (const auto& stopped = summary.at("stopped"); !stopped.is_null())
@@ -99,14 +101,28 @@ Recording::Recording(fs::path result_folder, std::vector<std::string> sets)
   sets.emplace_back("record.pcap=false");  // A result does not keep the packets' bytes.
   LoadedScenario loaded = resolve_bundle(bundle_of_result(folder), {.sets = std::move(sets)});
   bundle = without_pins(std::move(loaded.bundle));
+  has_exact_background = loaded.scenario.background.is_exact();
+  has_own_controller = !loaded.scenario.control.command.empty();
   header = describe_network(Network(std::move(loaded.scenario)));
   if (facts.verdict >= Verdict::kDegraded)
     facts.disturbed = std::min(facts.disturbed, first_lost_with_host(folder, header));
 }
 
+void Recording::make_exact() {
+  if (has_exact_background) return;
+  if (has_own_controller) {
+    throw InputError(
+        "the run's controller answered to a sampled load, and a replay cannot ask it again; run its "
+        "scenario.toml with `--sample 1`");
+  }
+  bundle = with_exact_background(std::move(bundle));
+  balances_afresh = header.has_controller;
+}
+
 void Recording::write_entries(const fs::path& file) const {
   EntryFile output(file);
-  if (header.has_controller) read_answers(folder, [&](const LoggedAnswer& answer) { output.add(answer); });
+  if (header.has_controller && !balances_afresh)
+    read_answers(folder, [&](const LoggedAnswer& answer) { output.add(answer); });
   uint64_t count = 0;
   PacketReader reader(folder, header);
   for (std::optional<Ending> packet; (packet = reader.next()); ++count) {

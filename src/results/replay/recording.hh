@@ -16,7 +16,7 @@ struct SyntheticFigures {
 
   uint64_t offered = 0, lost = 0;
   std::optional<Nanos> mean_delay;
-  bool is_mixed = false;  // Some were sampled, and some ran whole.
+  bool is_mixed = false;  // Some may have been sampled, and some run whole.
 };
 
 // What a replay needs of a summary.json.
@@ -35,7 +35,8 @@ struct RunFacts {
   bool is_offline = false, exact = false;
   bool in_order = false;  // So it was exact until it was disturbed.
   uint64_t real_packets = 0;
-  SyntheticFigures synthetic;
+  bool is_checked = false;
+  SyntheticFigures synthetic;  // Of the packets that ran, like `digest`.
   std::string digest;
   RunTime end{};          // Of its records.
   RunTime stop = kNever;  // When synthetic traffic was cut short.
@@ -48,6 +49,8 @@ struct Recording {
   // `sets` are those of --set. Throws InputError.
   Recording(std::filesystem::path result_folder, std::vector<std::string> sets);
 
+  // Turns off any sample, lead and slack. Throws InputError if a controller answered to such a load.
+  void make_exact();
   // Writes the controller's answers and then every real packet's Entry as the blocks of a part, in order.
   // Throws InputError.
   void write_entries(const std::filesystem::path& file) const;
@@ -57,8 +60,11 @@ struct Recording {
 
   std::filesystem::path folder;
   RunFacts facts;
-  ScenarioBundle bundle;  // Runs on any hosts.
-  RunHeader header;       // Only what describe_network() fills in.
+  ScenarioBundle bundle;             // Runs on any hosts.
+  RunHeader header;                  // Only what describe_network() fills in.
+  bool has_exact_background = true;  // In the run.
+  bool has_own_controller = false;   // A program, and not the balancer.
+  bool balances_afresh = false;      // In place of the recorded answers.
 };
 
 }  // namespace skein

@@ -11,15 +11,6 @@
 
 namespace skein {
 
-// Of one pair's packets, whatever their fates.
-struct RoughShare {
-  uint64_t rough = 0, total = 0;
-
-  RoughShare& operator+=(RoughShare more) { return *this = {rough + more.rough, total + more.total}; }
-  bool is_too_large() const { return rough > total / 100; }
-  double percent() const { return 100 * static_cast<double>(rough) / static_cast<double>(total); }
-};
-
 // What the rows of packets.csv add up to.
 struct PacketTally {
   FateCounts fates;
@@ -34,7 +25,7 @@ struct PacketTally {
   Nanos error_p99{0}, worst_error{0};
   PacketNoteTally notes;
   std::map<NodePair, LateShare> pairs;               // Of endpoints.
-  std::map<NodePair, RoughShare> rough;              // Likewise, unless the background is exact.
+  std::map<NodePair, PairCheck> checks;              // Likewise, if the run has been checked.
   std::vector<std::optional<PacketId>> last_packet;  // That each endpoint sent.
   std::optional<Agreements> proof;                   // Against the replay that format 2 could keep.
 };
@@ -47,7 +38,7 @@ struct Evidence {
   HostGroup absent;                       // Hosts that had died by the time that the result was made.
   HostGroup without_files;  // Hosts that stored their applications' files, which the result lacks.
   std::map<HostId, std::vector<HostStall>> brief_stalls;  // Those of kStallFeltAfter or more.
-  LumpErrors lump_errors;
+  const Summary* exact = nullptr;  // Of the same packets in the exact model, if the run has been checked.
 };
 
 // The summary of a run that is over.

@@ -9,11 +9,8 @@
 
 namespace skein {
 
-void PacketNoteTally::add(const RunHeader& header, const Ending& packet) {
+void PacketNoteTally::add(const Ending& packet) {
   const Entry& entry = packet.entry;
-  if (packet.bucket_to != kNoNode && !is_endpoint(header, packet.node) &&
-      !is_endpoint(header, packet.bucket_to))
-    ++shared_drops_;
   if (packet.detail == Detail::kTtl) ++expired_;
   if (entry.protocol == IPPROTO_TCP) has_tcp_ = true;
   if (packet.joined > 0) ++joined_;
@@ -27,7 +24,6 @@ void PacketNoteTally::add(const RunHeader& header, const Ending& packet) {
 }
 
 void PacketNoteTally::add(const PacketNoteTally& more) {
-  shared_drops_ += more.shared_drops_;
   expired_ += more.expired_;
   has_tcp_ = has_tcp_ || more.has_tcp_;
   joined_ += more.joined_;
@@ -60,15 +56,6 @@ std::optional<std::string> PacketNoteTally::trace_warning(const RunHeader& heade
       "{} "
       "to {}; put the two nearer, or ease the queues between them",
       over_trace_, 1e3 * to_seconds(by), node_name(header, from), node_name(header, to));
-}
-
-std::optional<std::string> PacketNoteTally::background_warning(const Background& background) const {
-  if (shared_drops_ == 0 || !background.has_lead()) return std::nullopt;
-  return fmt::format(
-      "queues between routers dropped {} of the real packets, and under a lead the synthetic loss and delay "
-      "are "
-      "those of a sky without real packets; `skein replay RUN --exact` gives the exact model's",
-      shared_drops_);
 }
 
 }  // namespace skein

@@ -28,18 +28,15 @@ struct PacketNotes {
 
 class PacketNoteTally {
  public:
-  void add(const RunHeader& header, const Ending& packet);
+  void add(const Ending& packet);
   void add(const PacketNoteTally& more);
   PacketNotes summarise(const RunHeader& header) const;
   // If routes were slower than the delays of traces.
   std::optional<std::string> trace_warning(const RunHeader& header) const;
-  // If real packets met full queues between routers, which under a lead the background does not feel.
-  std::optional<std::string> background_warning(const Background& background) const;
   bool has_tcp() const { return has_tcp_; }
 
  private:
   bool has_tcp_ = false;
-  uint64_t shared_drops_ = 0;
   uint64_t over_trace_ = 0;
   std::tuple<Nanos, NodeId, NodeId> worst_over_trace_{};  // By how much, from and to.
   uint64_t expired_ = 0, joined_ = 0, rough_ = 0;

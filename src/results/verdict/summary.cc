@@ -211,12 +211,6 @@ void list_apps(Summary& summary, const RunHeader& header, std::span<const HostFa
   std::ranges::stable_sort(summary.apps, {}, &AppExit::name);
 }
 
-uint64_t mean_delay_ns(const Totals& totals) {
-  __extension__ using Wide = unsigned __int128;
-  const Wide sum = Wide{totals.synthetic_delay_ns_high} << 64 | totals.synthetic_delay_ns;
-  return totals.synthetic.delivered == 0 ? 0 : static_cast<uint64_t>(sum / totals.synthetic.delivered);
-}
-
 // Summed over hosts, packets offered minus packets ended gives those that a lost host held or had been sent.
 // The difference is negative if that host offered more after its last checkpoint.
 void settle_counts(Totals& totals, const Evidence* evidence) {
@@ -271,23 +265,16 @@ void warn_of_platforms(Summary& summary, bool has_tcp) {
                   fmt::join(forcing, ", ")));
 }
 
-// A sample's figure is sure only if lumps and chance together leave it within the limit. Parking shifts flows
-// against each other, and no count bounds what that does: journal/bugs/unsure-synthetic-shares.md.
-void find_unsure_figures(Summary& summary) {
-  const Background& background = summary.background;
-  const FateCounts& fates = summary.totals.synthetic;
-  if (summary.part_format < 10) return;
-  summary.has_unsure_shares = summary.has_unsure_delay = background.has_slack() && summary.hosts.size() > 1;
-  if (background.sample == 1 || fates.offered == 0 || background.withheld == Background::Withheld::kShares)
-    return;
-  LumpEffect error = effect_of_chance(summary.totals, summary.mean_delay_ns, background.sample);
-  // Which flows' packets a full queue drops turns on the finest timing, so each drop is in doubt.
-  error.loss += static_cast<double>(fates.queue_full) / static_cast<double>(fates.offered);
-  if (const auto lumps = std::ranges::find(summary.lump_effects, kSampledPackets, &LumpEffect::name);
-      lumps != summary.lump_effects.end())
-    error.wait += lumps->wait;
-  summary.has_unsure_shares |= error.loss > kMostLossOff;
-  summary.has_unsure_delay |= error.of_limit() > 1 && background.withheld == Background::Withheld::kNothing;
+void take_exact_figures(Summary& summary, const RunHeader& header, const Evidence& evidence) {
+  ExactCheck& check = summary.exact_check.emplace(header, evidence.packets.checks);
+  check.wall = evidence.exact->wall;
+  check.as_run = summary.totals;
+  summary.totals.synthetic = evidence.exact->totals.synthetic;
+  for (const auto figure :
+       {&Totals::synthetic_hops, &Totals::synthetic_delay_ns, &Totals::synthetic_delay_ns_high,
+        &Totals::synthetic_digest, &Totals::synthetic_skipped, &Totals::synthetic_looped,
+        &Totals::synthetic_dead_next_hop})
+    summary.totals.*figure = evidence.exact->totals.*figure;
 }
 
 Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, const Sides& sides,
@@ -313,9 +300,6 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     summary.packet_notes = evidence->packets.notes.summarise(header);
     if (const auto warning = evidence->packets.notes.trace_warning(header))
       summary.warnings.push_back(*warning);
-    if (const auto warning = evidence->packets.notes.background_warning(header.background);
-        warning && summary.totals.synthetic.offered > 0)
-      summary.warnings.push_back(*warning);
     warn_of_platforms(summary, evidence->packets.notes.has_tcp());
   }
   for (const HostFacts& host : hosts) {
@@ -333,14 +317,11 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   }
   list_apps(summary, header, hosts);
   settle_counts(summary.totals, evidence);
-  if (evidence != nullptr)
-    summary.lump_effects = lump_effects(header, *evidence, summary.totals.synthetic.offered);
-  summary.mean_delay_ns = mean_delay_ns(summary.totals);
   // Format 1 did not record all that it did out of order in real time.
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
   summary.repeatable = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
   summary.background = header.background;
-  find_unsure_figures(summary);
+  if (evidence != nullptr && evidence->exact != nullptr) take_exact_figures(summary, header, *evidence);
   if (header.background.has_lead() && header.hosts.size() > 1 && !header.host_of_endpoint.empty())
     summary.front_host = host_name(header, header.host_of_endpoint.front());
   summary.exact = summary.repeatable && header.background.is_exact();
@@ -356,6 +337,12 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
 }
 
 }  // namespace
+
+uint64_t mean_delay_ns(const Totals& totals) {
+  __extension__ using Wide = unsigned __int128;
+  const Wide sum = Wide{totals.synthetic_delay_ns_high} << 64 | totals.synthetic_delay_ns;
+  return totals.synthetic.delivered == 0 ? 0 : static_cast<uint64_t>(sum / totals.synthetic.delivered);
+}
 
 // What stopped only hosts that are down did not stop the run. Before format 4 that held only of falling
 // behind.

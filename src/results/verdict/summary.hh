@@ -7,8 +7,8 @@
 
 #include "record/host_facts.hh"
 #include "results/verdict/blame.hh"
+#include "results/verdict/exact_check.hh"
 #include "results/verdict/largest_partition.hh"
-#include "results/verdict/lump_effect.hh"
 #include "results/verdict/packet_notes.hh"
 #include "results/verdict/user_summary.hh"
 
@@ -17,7 +17,7 @@ namespace skein {
 inline constexpr int kResultFormat = 1;
 
 // From best to worst.
-enum class Verdict : uint8_t { kValid, kUsable, kLate, kDegraded, kIncomplete };
+enum class Verdict : uint8_t { kValid, kUsable, kUnchecked, kInexact, kLate, kDegraded, kIncomplete };
 std::string_view name_of(Verdict verdict);
 // Throws InputError.
 Verdict verdict_named(std::string_view name);
@@ -82,15 +82,14 @@ struct Summary {
   bool repeatable = false;  // Nor has a fault changed a fate.
   bool exact = false;       // Nor is any setting of `background` on.
   Background background;
-  // Whether slack or a sample may have moved those synthetic figures by over the limit.
-  bool has_unsure_shares = false, has_unsure_delay = false;
-  std::string front_host;  // With a lead on several hosts, the one that has the endpoints.
+  std::optional<ExactCheck> exact_check;  // If there is one, the synthetic figures are the exact model's.
+  std::string front_host;                 // With a lead on several hosts, the one that has the endpoints.
   Proof proof = Proof::kNotNeeded;
   std::string replay_of;
   bool running = false;
   Verdict verdict = Verdict::kIncomplete;
   std::vector<std::string> reasons;
-  std::optional<Blame> blame;         // For a run that is usable or late.
+  std::optional<Blame> blame;         // For a run that is usable, inexact or late.
   std::vector<std::string> warnings;  // About the scenario and its files. They change no verdict.
   std::optional<Stop> stop;
   unsigned copies = 0;
@@ -101,10 +100,8 @@ struct Summary {
   uint32_t satellites = 0, terminals = 0, gateways = 0, endpoints = 0;
   // Over all hosts. In `synthetic` and `real`, `offered` is the sum of the four fates.
   Totals totals;
-  uint64_t mean_delay_ns = 0;  // Of delivered synthetic packets.
   Nanos error_p99{0};
-  PacketNotes packet_notes;              // Empty while the run is going.
-  std::vector<LumpEffect> lump_effects;  // Likewise, or without a sample.
+  PacketNotes packet_notes;  // Empty while the run is going.
   bool has_controller = false;
   uint64_t answers = 0, answers_late = 0;
   uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;
@@ -124,10 +121,16 @@ struct Summary {
 Summary summary_so_far(const RunHeader& header, std::span<const HostFacts> hosts, RunTime now,
                        const Sides& sides = {});
 
+// Of delivered synthetic packets.
+uint64_t mean_delay_ns(const Totals& totals);
+
 std::string to_json(const Summary& summary);
-// 0 valid or usable, 3 degraded, 4 late, 5 incomplete, 6 in place of 0 if an application failed.
+// 0 valid or usable, 3 degraded, 4 unchecked, inexact or late, 5 incomplete, 6 in place of 0 if an
+// application failed.
 int exit_status(const Summary& summary);
 // The same from the text of a summary.json.
 int exit_status_of_json(std::string_view summary, bool strict = false);
+// Whether that run has yet to be checked against the exact model, and can be.
+bool awaits_exact_check(std::string_view summary);
 
 }  // namespace skein

@@ -14,8 +14,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, 5> kVerdictNames = {"valid", "usable", "late", "degraded",
-                                                           "incomplete"};
+constexpr std::array<std::string_view, 7> kVerdictNames = {"valid", "usable",   "unchecked", "inexact",
+                                                           "late",  "degraded", "incomplete"};
 
 int exit_status(Verdict verdict, bool strict, bool app_failed) {
   const int status = exit_status_of(verdict, strict);
@@ -140,30 +140,54 @@ Json notes_json(const PacketNotes& notes) {
           {"unaddressed", {{"packets", notes.unaddressed}, {"most", most}}}};
 }
 
+Json synthetic_json(const Totals& totals, uint32_t part_format) {
+  Json json = fates_json(totals.synthetic, {{"hops", totals.synthetic_hops},
+                                            {"mean_delay_ns", mean_delay_ns(totals)},
+                                            {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
+  if (part_format > 5) json["skipped"] = totals.synthetic_skipped;
+  if (totals.synthetic_looped > 0) json["loop"] = totals.synthetic_looped;
+  if (totals.synthetic_dead_next_hop > 0) json["dead_next_hop"] = totals.synthetic_dead_next_hop;
+  return json;
+}
+
+Json exact_check_json(const ExactCheck& check, uint32_t part_format) {
+  constexpr size_t kMostListed = 100;
+  Json worst = Json::array();
+  for (const auto& [from, to, figures] :
+       std::span{check.pairs}.first(std::min(check.pairs.size(), kMostListed))) {
+    const std::optional<Nanos> delay_off = figures.delay_off();
+    worst.push_back({{"from", from},
+                     {"to", to},
+                     {"packets", figures.run.packets()},
+                     {"delay_off_ns", delay_off ? Json(delay_off->count()) : Json()},
+                     {"loss_off", figures.loss_off()},
+                     {"agrees", figures.agrees()}});
+  }
+  Nanos most_delay{0};
+  double most_loss = 0;
+  for (const ExactCheck::Pair& pair : check.pairs) {
+    most_delay = std::max(most_delay, std::chrono::abs(pair.figures.delay_off().value_or(Nanos{0})));
+    most_loss = std::max(most_loss, std::abs(pair.figures.loss_off()));
+  }
+  return {{"pairs", check.pairs.size()},
+          {"pairs_off", check.pairs_off()},
+          {"most_delay_off_ns", most_delay.count()},
+          {"most_loss_off", most_loss},
+          {"worst", worst},
+          {"wall_s", rounded_seconds(check.wall)},
+          {"synthetic_as_run", synthetic_json(check.as_run, part_format)}};
+}
+
 void add_counts(Json& json, const Summary& summary) {
   const Totals& totals = summary.totals;
-  json["synthetic"] = fates_json(
-      totals.synthetic,
-      {{"hops", totals.synthetic_hops},
-       {"mean_delay_ns",
-        summary.background.withheld != Background::Withheld::kNothing ? Json{} : Json(summary.mean_delay_ns)},
-       {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
-  if (summary.background.withheld == Background::Withheld::kShares) json["synthetic"]["mixed"] = true;
-  if (summary.has_unsure_shares) json["synthetic"]["unsure"] = true;
-  for (const LumpEffect& one : summary.lump_effects)
-    json["lumps"].push_back(
-        {{"of", one.name}, {"packets", one.packets}, {"wait_ns", one.wait.count()}, {"loss", one.loss}});
-  if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
+  json["synthetic"] = synthetic_json(totals, summary.part_format);
+  if (summary.exact_check) {
+    json["exact_check"] = exact_check_json(*summary.exact_check, summary.part_format);
+  } else if (summary.part_format > 9 && !summary.background.is_exact()) {
+    json["exact_check"] = nullptr;
+  }
   if (summary.part_format > 8 && summary.hosts.size() > 1)
     json["crossings"] = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end());
-  if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
-  if (totals.synthetic_displaced > 0) json["synthetic"]["displaced"] = totals.synthetic_displaced;
-  if (summary.has_unsure_delay) {
-    Json& synthetic = json["synthetic"];
-    synthetic["rough_delay_ns"] = Json(synthetic["mean_delay_ns"]);
-    synthetic["mean_delay_ns"] = nullptr;
-  }
-  if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},
                                {"slipped", totals.real_slipped},
@@ -221,7 +245,7 @@ std::string_view name_of(Proof proof) {
 }
 
 int exit_status_of(Verdict verdict, bool strict) {
-  return std::array{0, strict ? 4 : 0, 4, 3, 5}.at(index_of(verdict));
+  return std::array{0, strict ? 4 : 0, 4, 4, 4, 3, 5}.at(index_of(verdict));
 }
 
 std::string to_json(const Summary& summary) {
@@ -290,6 +314,14 @@ int exit_status_of_json(std::string_view summary, bool strict) {
   return exit_status(
       verdict_named(json.at("verdict").get<std::string>()), strict,
       std::any_of(apps.begin(), apps.end(), [](const Json& app) { return app.at("failed") == true; }));
+}
+
+bool awaits_exact_check(std::string_view summary) {
+  const Json json = Json::parse(summary);
+  const Verdict verdict = verdict_named(json.at("verdict").get<std::string>());
+  const bool lacks_one = json.contains("exact_check") && json["exact_check"].is_null();
+  return (verdict == Verdict::kUnchecked || (verdict == Verdict::kLate && lacks_one)) &&
+         json.at("replay_of").is_null();
 }
 
 }  // namespace skein

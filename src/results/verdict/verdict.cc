@@ -39,6 +39,22 @@ std::string among_pairs(ptrdiff_t count) {
   return count == 1 ? "" : fmt::format(", the worst of {} pairs over 1%", count);
 }
 
+// Each remedy takes a step towards the exact model, and `run` accepts it wherever it accepted the setting.
+Blame blame_for_inexactness(const Background& background) {
+  if (background.sample < 1) {
+    const double larger = background.sample < 0.125 ? 4 * background.sample : 1;
+    return {Blame::Cause::kLumps, "",
+            fmt::format("The sample changed what real packets met. Try `--sample {:.2g}`.", larger)};
+  }
+  if (background.has_slack()) {
+    return {Blame::Cause::kSlack, "",
+            "Slack or the lead changed what real packets met. Try `--set background.slack=0s`."};
+  }
+  return {Blame::Cause::kRough, "",
+          fmt::format("The lead changed what real packets met. Try `--set background.{}`.",
+                      background.hot > 0 ? "hot=0%" : "lead=0s")};
+}
+
 // Applies the rules from worst to best, so that the reasons come in that order.
 class Judge {
  public:
@@ -171,68 +187,29 @@ class Judge {
   }
 
   // No clock is to blame, so this holds offline too.
-  void check_rough(const std::map<NodePair, RoughShare>& pairs) {
-    const auto count =
-        std::ranges::count_if(pairs, [](const auto& pair) { return pair.second.is_too_large(); });
+  void check_exactness() {
+    constexpr size_t kMostNamed = 3;
+    if (header_.background.is_exact()) return;
+    const std::optional<ExactCheck>& check = summary_.exact_check;
+    if (!check) {
+      const bool can_be = summary_.verdict <= Verdict::kLate && header_.replay_of.empty();
+      return add_in_order(
+          Verdict::kUnchecked,
+          fmt::format("the run has not been checked against the exact model, so its figures may be far off{}",
+                      can_be ? fmt::format("; `skein replay {} --exact` checks it", header_.run) : ""));
+    }
+    const size_t count = check->pairs_off();
     if (count == 0) return;
-    const auto& [ends, share] =
-        *std::ranges::max_element(pairs, {}, [](const auto& pair) { return pair.second.percent(); });
-    if (summary_.verdict < Verdict::kLate) {
-      summary_.blame = {
-          Blame::Cause::kRough, "",
-          "Real packets met queues that skein had not expected on their way. List the endpoints "
-          "that talk in `background.pairs`, or if they are there, lower `background.hot`. With "
-          "0 %, no packet is rough."};
+    if (summary_.verdict < Verdict::kLate) summary_.blame = blame_for_inexactness(header_.background);
+    std::vector<std::string> texts;
+    for (const auto& [from, to, figures] : std::span{check->pairs}.first(std::min(count, kMostNamed))) {
+      const std::optional<Nanos> off = figures.delay_off();
+      texts.push_back(fmt::format("{} > {} by {}{:+.1f} points of loss", from, to,
+                                  off ? fmt::format("{:+.2f} ms and ", 1e3 * to_seconds(*off)) : "",
+                                  100 * figures.loss_off()));
     }
-    add(Verdict::kLate, fmt::format("{} of {} packets from {} to {} were rough ({:.3g}%){}", share.rough,
-                                    share.total, node_name(header_, ends.first),
-                                    node_name(header_, ends.second), share.percent(), among_pairs(count)));
-  }
-
-  // Likewise.
-  void check_lumps() {
-    const std::vector<LumpEffect>& all = summary_.lump_effects;
-    const auto count = std::ranges::count_if(all, [](const LumpEffect& one) { return one.of_limit() > 1; });
-    if (count == 0) return;
-    const LumpEffect& worst = all.front();
-    if (summary_.verdict < Verdict::kLate) {
-      summary_.blame = {Blame::Cause::kLumps, "",
-                        "Packets met queues that were full, or nearly, where a sample's lumps matter. " +
-                            remedy_for(worst, header_.background.sample)};
-    }
-    add(Verdict::kLate,
-        fmt::format(
-            "lumps moved the mean wait of the packets \"{}\" by about {:.2f} ms, and their loss by about "
-            "{:.1f} points{}",
-            worst.name, 1e3 * to_seconds(worst.wait), 100 * worst.loss,
-            count > 1 ? fmt::format("; {} more sets are over the limits", count - 1) : ""));
-  }
-
-  // Likewise.
-  void check_slack() {
-    constexpr double kMostDisplaced = 0.02;
-    const Totals& totals = summary_.totals;
-    const auto fail = [&](std::string reason, std::string advice) {
-      if (summary_.verdict < Verdict::kLate) summary_.blame = {Blame::Cause::kSlack, "", std::move(advice)};
-      add(Verdict::kLate, std::move(reason));
-    };
-    const double displaced = static_cast<double>(totals.synthetic_displaced) /
-                             static_cast<double>(std::max<uint64_t>(totals.synthetic.offered, 1));
-    if (displaced > kMostDisplaced) {
-      const double enough_ms = 1e3 * to_seconds(header_.background.slack) * kMostDisplaced / displaced / 2;
-      fail(fmt::format("slack displaced {:.3g}% of the synthetic packets, so their loss may be that far off",
-                       100 * std::min(displaced, 1.0)),
-           fmt::format("Too many packets were parked as routes changed or traffic stopped. {}",
-                       enough_ms < 1 ? "Run with no slack."
-                                     : fmt::format("Try a slack of {:.0f} ms, or none.", enough_ms)));
-    }
-    if (totals.synthetic_copied_late > 0 && totals.real.offered > 0) {
-      fail(fmt::format("the front got {} synthetic packets after their true times",
-                       totals.synthetic_copied_late),
-           "Packets were parked for over a third of the lead, or over 16 times. Use a longer lead, less "
-           "slack, "
-           "or fewer hosts.");
-    }
+    add_in_order(Verdict::kInexact, fmt::format("{} of {} pairs differed from the exact model: {}", count,
+                                                check->pairs.size(), fmt::join(texts, ", ")));
   }
 
  private:
@@ -436,6 +413,13 @@ class Judge {
     summary_.reasons.push_back(std::move(reason));
   }
 
+  // For a verdict that may be worse than those so far.
+  void add_in_order(Verdict verdict, std::string reason) {
+    std::vector<std::string>& reasons = summary_.reasons;
+    reasons.insert(verdict > summary_.verdict ? reasons.begin() : reasons.end(), std::move(reason));
+    summary_.verdict = std::max(summary_.verdict, verdict);
+  }
+
   Summary& summary_;
   const RunHeader& header_;
   std::span<const HostFacts> hosts_;
@@ -465,9 +449,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
   if (evidence != nullptr) rules.check_files(*evidence);
   if (evidence != nullptr) rules.check_counts(*evidence);
   rules.check_lateness(evidence);
-  if (evidence != nullptr) rules.check_rough(evidence->packets.rough);
-  rules.check_lumps();
-  rules.check_slack();
+  if (evidence != nullptr) rules.check_exactness();
 }
 
 }  // namespace skein

@@ -57,7 +57,9 @@ class CheckCommand final : public Command {
     if (!given_.options.offline)
       given_.scenario.overrides.digest_of_image = digests_of_images(given_.scenario.file);
     const ScenarioFile file(given_.scenario.file);
-    auto [scenario, bundle] = file.load(given_.scenario.overrides);
+    LoadedScenario loaded = file.load(given_.scenario.overrides);
+    given_.leave_only_the_check(loaded);
+    auto& [scenario, bundle] = loaded;
     refuse_impossible_checks(scenario);
     if (!knows_hosts()) ignore_host_names(scenario);
     const std::vector<HostSpec> hosts = hosts_of(given_.hosts.cluster, given_.hosts.count);

@@ -4,15 +4,16 @@
 
 #include "base/remark.hh"
 #include "base/text.hh"
-#include "model/scenario/replayed.hh"
 #include "results/replay/comparison.hh"
 #include "results/replay/exact_comparison.hh"
+#include "results/report/report_data.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_choice.hh"
 #include "tools/client/client.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/private_cluster.hh"
+#include "tools/client/stored_replay.hh"
 
 namespace skein {
 namespace {
@@ -20,33 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 static_assert(Comparison::kDiffersStatus == static_cast<int>(ExitStatus::kDiffers));
-
-// Writes as much of a stored run's result as a Recording needs.
-void write_packets(Client& client, const StoredRun& run, const fs::path& folder) {
-  const TemporaryFolder parts(folder.parent_path());
-  const Selection packets = Selection::all_packets();
-  merge_result(gather(client.results(), run.run, run.usual(), parts, packets), folder, packets);
-}
-
-void require_sound(const nlohmann::json& summary) {
-  const auto fail = [](const std::string& why) {
-    throw NotSaved("the replay proves nothing, because " + why);
-  };
-  if (was_interrupted()) fail("it was stopped");
-  // Offline, only rough packets and lumps make a run late, and its replay has the same ones.
-  if (verdict_named(summary.at("verdict").get<std::string>()) > Verdict::kLate)
-    fail(summary.at("reasons").at(0));
-  if (summary.at("releases").at("out_of_order") != 0) fail("it ran hops out of order");
-}
-
-// Anyone who has the run can make its replay again, so the store keeps none.
-void discard(Client& client, const std::string& run) {
-  try {
-    client.remove(run);
-  } catch (const std::runtime_error& error) {
-    remark("skein: the replay is still stored; `skein rm {}` removes it: {}\n", run, error.what());
-  }
-}
 
 class ReplayCommand final : public Command {
  public:
@@ -72,12 +46,29 @@ class ReplayCommand final : public Command {
     // The tables can be gigabytes, and the temporary directory is often memory.
     fs::create_directories(data_home());
     const TemporaryFolder scratch(data_home());
-    Recording recording(folder_of_run(scratch.path() / "run"), sets_);
-    if (exact_) recording.bundle = with_exact_background(std::move(recording.bundle));
+    Client client(hosts_.cluster);
+    const std::optional<StoredRun> stored = find_stored(client);
+    if (stored) write_packets(client, *stored, scratch.path() / "run");
+    Recording recording(stored ? scratch.path() / "run" : fs::path{run_}, sets_);
+    exact_ ? recording.make_exact() : refuse_other_run(recording);
     if (!exact_ && hosts_.count == 0 && hosts_.cluster.empty())
       hosts_.count = hosts_for(recording.header.background.cuts);
+
+    catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
+    if (!out_.empty()) make_result_folder(out_);
     const fs::path replayed = out_.empty() ? scratch.path() / "replay" : out_;
-    replay(recording, scratch.path() / "entries", replayed);
+    {
+      const StoredReplay replay(
+          client, recording, scratch.path() / "entries", options_,
+          [&](const std::string& id, const ScenarioBundle& bundle, const RunOptions& options) {
+            ProgressLine progress;
+            return hosts_.carry_out(client, id, bundle, options, json_ ? nullptr : &progress);
+          });
+      const StoredRun& made = replay.stored();
+      if (stored && can_check() && (awaits_check(*stored) || fs::is_directory(run_)))
+        take_check(client, client.add_check(stored->run, made.run), recording.facts);
+      out_.empty() ? write_packets(client, made, replayed) : client.fetch(made, made.usual(), replayed);
+    }
     return exact_ ? show(ExactComparison(recording, replayed, strict_))
                   : show(Comparison(recording, replayed, strict_));
   }
@@ -89,36 +80,37 @@ class ReplayCommand final : public Command {
     return static_cast<ExitStatus>(comparison.exit_status());
   }
 
-  fs::path folder_of_run(const fs::path& spare) const {
-    if (fs::is_directory(run_)) return run_;
-    Client client(hosts_.cluster);
-    write_packets(client, client.settle(run_), spare);
-    return spare;
+  bool can_check() const { return exact_ && sets_.empty(); }
+
+  // A folder is replayed from its own files, unless the replay is to be its stored run's check.
+  std::optional<StoredRun> find_stored(Client& client) const {
+    if (!fs::is_directory(run_)) return client.settle(run_);
+    if (!can_check()) return std::nullopt;
+    const RunFacts facts(run_);
+    if (!awaits_exact_check(read_summary(run_).dump())) return std::nullopt;
+    try {
+      return client.settle(facts.run);
+    } catch (const InputError&) {
+      remark("skein: the run is not in this store, so its folder stays unchecked\n");
+      return std::nullopt;
+    }
   }
 
-  // Writes the replay's result to `folder`: the whole for --out, or else only what a comparison needs.
-  void replay(const Recording& recording, const fs::path& entries, const fs::path& folder) const {
-    catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
-    RunOptions options = options_;
-    options.offline = true;
-    options.replay = {recording.facts.run, recording.facts.stop, entries, recording.facts.real_packets};
-    recording.write_entries(entries);
-    if (!out_.empty()) make_result_folder(folder);
+  // Under a lead, the buckets that are recorded are hot.
+  void refuse_other_run(const Recording& recording) const {
+    if (!recording.header.background.has_lead() || sets_.empty() ||
+        recording.header.record_buckets == Recording(recording.folder, {}).header.record_buckets)
+      return;
+    throw InputError("under a lead, record.buckets would make it another run; add --exact");
+  }
 
-    const std::string id = new_run_id() + kReplaySuffix;
-    Client client(hosts_.cluster);
-    ProgressLine progress;
-    const std::unique_ptr<HostHold> hold =
-        hosts_.carry_out(client, id, recording.bundle, options, json_ ? nullptr : &progress);
-    const StoredRun stored = client.conclude(id);
-    try {
-      require_sound(nlohmann::json::parse(stored.usual().summary));
-      out_.empty() ? write_packets(client, stored, folder) : client.fetch(stored, stored.usual(), folder);
-    } catch (const std::exception&) {
-      discard(client, id);
-      throw;
-    }
-    discard(client, id);
+  void take_check(Client& client, const StoredRun& checked, RunFacts& facts) const {
+    const auto summary = nlohmann::json::parse(checked.usual().summary);
+    facts.verdict = verdict_named(summary.at("verdict").get<std::string>());
+    facts.reasons = summary.at("reasons").get<std::vector<std::string>>();
+    facts.is_checked = true;
+    remark("skein: run {} has been checked, and is {}\n", checked.run, name_of(facts.verdict));
+    if (fs::is_directory(run_)) client.fetch(checked, checked.usual(), run_);
   }
 
   std::string run_;

@@ -18,6 +18,7 @@
 #include "tools/client/launch.hh"
 #include "tools/client/private_cluster.hh"
 #include "tools/client/progress.hh"
+#include "tools/client/stored_replay.hh"
 #include "tools/client/working_folder.hh"
 
 namespace skein {
@@ -44,7 +45,9 @@ class RunCommand final : public Command {
     given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
     if (!given_.options.offline)
       given_.scenario.overrides.digest_of_image = digests_of_images(given_.scenario.file);
-    auto [scenario, bundle] = given_.scenario.load_and_warn();
+    LoadedScenario loaded = given_.scenario.load_and_warn();
+    given_.leave_only_the_check(loaded);
+    auto& [scenario, bundle] = loaded;
     RunJudgement judgement(scenario, given_.strict);
     if (!scenario.events.empty()) check_against_sky(scenario);
     given_.options.working_folder = working_folder_of(given_.scenario.file);
@@ -96,6 +99,7 @@ class RunCommand final : public Command {
         remark("skein: the run may be going on: {} did not answer\n", unseen);
       throw NotSaved(error.what());
     }
+    if (!given_.unchecked && awaits_check(stored)) stored = check(client, stored);
     shown_.reset();
     if (view_) view_->show_end(stored.usual().summary);
     const ExitStatus of_run = present(client, stored, stored.usual(), given_.out, given_.strict, json_);
@@ -108,6 +112,21 @@ class RunCommand final : public Command {
     }
     advise(nlohmann::json::parse(stored.usual().summary));
     return status;
+  }
+
+  // On this machine one host is the quickest.
+  StoredRun check(Client& client, const StoredRun& stored) const {
+    forget_interrupts();
+    ProgressLine progress;
+    progress.say(
+        fmt::format("checking run {} against the exact model; an interrupt leaves it unchecked", id_));
+    HostChoice hosts = given_.hosts;
+    if (hosts.cluster.empty()) hosts.count = 0;
+    return check_against_exact_model(
+        client, stored, given_.options,
+        [&](const std::string& id, const ScenarioBundle& bundle, const RunOptions& options) {
+          return hosts.carry_out(client, id, bundle, options, &progress);
+        });
   }
 
   void judge(Client& client, const StoredRun& stored, RunJudgement& judgement) const {

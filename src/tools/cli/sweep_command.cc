@@ -78,6 +78,10 @@ class SweepCommand final : public Command {
           "files changed during the sweep; undo that or add --ignore, and the same command resumes it\n");
     } else if (status == ExitStatus::kIncomplete || status == ExitStatus::kOther) {
       fmt::print("some runs are not finished; the same command resumes the sweep\n");
+    } else if (std::ranges::count(sweep.figures(), "unchecked", &RunFigures::verdict) > 0) {
+      fmt::print("some runs are not checked; the same command resumes the sweep\n");
+    } else if (std::ranges::count(sweep.figures(), "inexact", &RunFigures::verdict) > 0) {
+      remark("some runs differed from the exact model; each one's report says what to change\n");
     } else if (status == ExitStatus::kLate && options_.until_counted == 0) {
       const bool has_tolerance =
           std::ranges::any_of(sweep.figures(), [](const RunFigures& run) { return run.errors.has_value(); });

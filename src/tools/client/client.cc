@@ -164,6 +164,10 @@ void Client::keep_revision(StoredRun& run, const std::string& revision) {
   run.disks = kept.disks;
 }
 
+StoredRun Client::add_check(const std::string& run, const std::string& replay) {
+  return only_run_of(results().add_check(run, replay));
+}
+
 // The side that is up may have confirmed events, which the result must have.
 bool Client::is_better_left_a_draft(const Listing& draft) const {
   const StoredRun& run = draft.runs.front();

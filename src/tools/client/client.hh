@@ -55,6 +55,8 @@ class Client {
   StoredRun adopt(const std::string& run);
   // Saves a later revision of a settled run, whose `saved` and `copies` then speak of that one.
   void keep_revision(StoredRun& run, const std::string& revision);
+  // See Results::add_check.
+  StoredRun add_check(const std::string& run, const std::string& replay);
   // Returns the id.
   std::string remove(const std::string& run);
   // Writes a revision's files into `folder`, in place of any result that is there.

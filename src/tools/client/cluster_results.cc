@@ -282,6 +282,10 @@ Listing ClusterResults::keep_revision(const std::string& run, const std::string&
   return best_answer(hosts_, AskKeepRevision{run, revision});
 }
 
+Listing ClusterResults::add_check(const std::string& run, const std::string& replay) {
+  return best_answer(hosts_, AskAddCheck{run, replay});
+}
+
 Listing ClusterResults::conclude(const std::string& run) {
   for (;; scheduler_.sleep(kAskAgainAfter)) {
     if (Listing listing = draft_of_up_side(run); !listing.runs.empty())

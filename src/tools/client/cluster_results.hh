@@ -32,6 +32,7 @@ class ClusterResults final : public Results {
   Listing settle(const std::string& run, bool or_draft) override;
   Listing adopt(const std::string& run) override;
   Listing keep_revision(const std::string& run, const std::string& revision) override;
+  Listing add_check(const std::string& run, const std::string& replay) override;
   Listing conclude(const std::string& run) override;
   // Its two steps. The first gives the result if there is one, or else a draft, or no run before its end.
   Listing draft_of_up_side(const std::string& run);

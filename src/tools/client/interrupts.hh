@@ -9,5 +9,7 @@ void catch_interrupts(int status);
 bool was_interrupted();
 // True once, after the first.
 bool is_newly_interrupted();
+// Those so far have been obeyed, so the next is a first again.
+void forget_interrupts();
 
 }  // namespace skein

@@ -39,18 +39,6 @@ std::string stage(const Json& summary) {
   return fmt::format("{:5.1f} of {:g} s", time, duration);
 }
 
-// Such as " (sample 0.05, lead 200 ms)". Empty if the background was exact.
-std::string background_of(const Json& summary) {
-  const Json background = summary.value("background", Json::object());
-  std::vector<std::string> settings;
-  for (const auto& [key, value] : background.items()) {
-    settings.push_back(key.ends_with("_ns")
-                           ? fmt::format("{} {:g} ms", key.substr(0, key.size() - 3), 1e3 * seconds(value))
-                           : fmt::format("{} {:g}", key, value.get<double>()));
-  }
-  return settings.empty() ? "" : fmt::format(" ({})", fmt::join(settings, ", "));
-}
-
 std::string hosts_down(const Json& summary) {
   std::vector<std::string> names;
   for (const Json& host : summary.at("hosts")) {
@@ -61,11 +49,8 @@ std::string hosts_down(const Json& summary) {
 
 std::string describe_fates(const char* label, const Json& fates) {
   if (fates.at("offered") == 0) return {};
-  if (fates.contains("mixed"))
+  if (fates.contains("mixed"))  // Only in results of 0.6.0.
     return fmt::format("  {:<10} {} packets, of which some were sampled\n", label,
-                       roughly(fates.at("offered")));
-  if (fates.contains("unsure"))
-    return fmt::format("  {:<10} {} packets, whose loss may not be the exact model's\n", label,
                        roughly(fates.at("offered")));
   const uint64_t expired = fates.value("expired", uint64_t{0});
   std::string text = fmt::format("  {:<10} {} packets, {} delivered", label, roughly(fates.at("offered")),
@@ -91,6 +76,17 @@ std::string describe_unaddressed(const Json& real) {
                      packets == 1 ? "packet was" : "packets were", fmt::join(senders, ", "));
 }
 
+std::string describe_exact_check(const Json& summary) {
+  const Json check = summary.value("exact_check", Json());
+  if (check.is_null()) return {};
+  std::string text = fmt::format("  {:<10} the exact model took {:.1f} s, and gave the synthetic figures",
+                                 "checked", check.at("wall_s").get<double>());
+  if (check.at("pairs") == 0) return text + '\n';
+  return text + fmt::format("; pairs are up to {:.2f} ms and {:.2f} points off\n",
+                            1e3 * seconds(check.at("most_delay_off_ns")),
+                            100 * check.at("most_loss_off").get<double>());
+}
+
 std::string describe_releases(const Json& summary) {
   const Json& releases = summary.at("releases");
   if (summary.at("offline") == true) {
@@ -114,11 +110,12 @@ void ProgressLine::show(const std::string& summary_text) {
   if (!terminal_ && !changed && now < next_line_) return;
   next_line_ = now + std::chrono::seconds{1};
 
-  const std::string line =
-      fmt::format("{}  {}{}{}  {} synthetic  {} real  {} late", stage(summary),
-                  summary.at("verdict").get<std::string>(), down.empty() ? "" : ": ", down,
-                  roughly(summary.at("synthetic").at("offered")), roughly(summary.at("real").at("offered")),
-                  percent(summary.at("releases").at("late"), summary.at("releases").at("total")));
+  const bool is_replay = !summary.value("replay_of", Json()).is_null();
+  const std::string line = fmt::format(
+      "{}  {}{}{}  {} synthetic  {} real  {} late", stage(summary),
+      is_replay ? "replaying" : summary.at("verdict").get<std::string>(), down.empty() ? "" : ": ", down,
+      roughly(summary.at("synthetic").at("offered")), roughly(summary.at("real").at("offered")),
+      percent(summary.at("releases").at("late"), summary.at("releases").at("total")));
   clear();
   // Wrapping is off while it is written, so that clearing it clears it all.
   std::fputs((terminal_ ? "\x1b[?7l" + line + "\x1b[?7h" : line + '\n').c_str(), stderr);
@@ -133,11 +130,23 @@ void ProgressLine::clear() const {
   if (terminal_) std::fputs("\r\x1b[K", stderr);
 }
 
+std::string describe_background(const Json& summary) {
+  const Json background = summary.value("background", Json::object());
+  std::vector<std::string> settings;
+  for (const auto& [key, value] : background.items()) {
+    settings.push_back(key.ends_with("_ns")
+                           ? fmt::format("{} {:g} ms", key.substr(0, key.size() - 3), 1e3 * seconds(value))
+                           : fmt::format("{} {:g}", key, value.get<double>()));
+  }
+  return fmt::format("{}", fmt::join(settings, ", "));
+}
+
 std::string describe_summary(const Json& summary) {
   const bool running = summary.at("running");
   std::string text =
       fmt::format("{}: {}", printable(summary.at("name")), summary.at("verdict").get<std::string>());
-  text += background_of(summary);
+  if (const std::string settings = describe_background(summary); !settings.empty())
+    text += " (" + settings + ")";
   if (running) {
     text += fmt::format(" so far, at {:.1f} of {:g} s", seconds(summary.at("time_ns")),
                         seconds(summary.at("duration_ns")));
@@ -153,7 +162,7 @@ std::string describe_summary(const Json& summary) {
     text += fmt::format("  {:<10} {}\n", "warning", printable(warning));
   text += describe_fates("synthetic", summary.at("synthetic")) + describe_fates("real", summary.at("real"));
   text += describe_unaddressed(summary.at("real"));
-  text += describe_releases(summary);
+  text += describe_releases(summary) + describe_exact_check(summary);
   if (summary.value("sync", "") == "loose") {  // A result saved by 0.1.0 has no such key.
     text +=
         fmt::format("  {:<10} loose, {} of hops out of order\n", "sync",

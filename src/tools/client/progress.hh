@@ -31,5 +31,7 @@ std::string describe_summary(const nlohmann::json& summary);
 
 // A user's text, without the characters that would command a terminal.
 std::string printable(const std::string& text);
+// Such as "sample 0.05, lead 200 ms". Empty if the background was exact.
+std::string describe_background(const nlohmann::json& summary);
 
 }  // namespace skein

@@ -47,6 +47,7 @@ const std::vector<std::string>& result_entries() {
                                                 "loads.csv",
                                                 "demands.csv",
                                                 "answers.bin",
+                                                "exact_check.csv",
                                                 "stalls.csv",
                                                 "handovers_after_end.csv",
                                                 kWorkingFolderFile};

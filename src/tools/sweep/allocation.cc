@@ -14,6 +14,7 @@
 #include "cluster/run/core_affinity.hh"
 #include "tools/client/follow.hh"
 #include "tools/client/in_parallel.hh"
+#include "tools/client/stored_replay.hh"
 #include "tools/sweep/host_pool.hh"
 #include "tools/sweep/roster.hh"
 
@@ -230,6 +231,16 @@ void Allocation::run(const std::string& id, const ScenarioBundle& bundle, const 
     launch(hosts.directory(), id, bundle, fresh);
     follow_run(hosts, id, nullptr);
   }
+}
+
+StoredRun Allocation::check(Client& client, const StoredRun& stored) const {
+  return check_against_exact_model(
+      client, stored, options,
+      [&](const std::string& id, const ScenarioBundle& bundle, const RunOptions& exact) {
+        auto hold = group ? std::make_unique<HostHold>(HostDirectory(*group), Hold{.run = id}) : nullptr;
+        Allocation{.group = group, .options = exact}.run(id, bundle, {});
+        return hold;
+      });
 }
 
 GroupState Allocation::state() const {

@@ -33,6 +33,8 @@ struct Allocation {
 
   // Returns at the run's end. An interrupt stops it. Call it on a thread that is pinned to `cores`.
   void run(const std::string& id, const ScenarioBundle& bundle, const FolderRules& rules) const;
+  // As check_against_exact_model(), on the same hosts.
+  StoredRun check(Client& client, const StoredRun& stored) const;
   // Throws Unreachable if no host of its group answers.
   GroupState state() const;
   // It asks the group's own hosts to make a result, since the others are in the middle of their runs.

@@ -108,7 +108,7 @@ Measurements measure_demands(const std::filesystem::path& result) {
 std::set<std::string> subjects_of_demands(const Scenario& scenario) {
   std::set<std::string> subjects;
   for (const Traffic& traffic : scenario.traffic) {
-    if (!scenario.record_demands || traffic.users ||
+    if (!scenario.has_demands_table || traffic.users ||
         !subjects.insert(subject_of_entry(traffic.listed_as)).second || !traffic.matrix ||
         traffic.matrix->rows.size() == 1)
       continue;

@@ -13,6 +13,7 @@
 #include "results/merge/change_log.hh"
 #include "results/report/report_data.hh"
 #include "results/verdict/summary.hh"
+#include "tools/client/progress.hh"
 #include "tools/sweep/app_measures.hh"
 #include "tools/sweep/demand_measures.hh"
 #include "tools/sweep/own_measures.hh"
@@ -163,17 +164,12 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   figures.is_tolerated = deciding != nullptr && deciding->is_within();
   if (figures.is_tolerated) figures.exit_status = 0;
   for (const std::string_view column : kFigureColumns) {
-    if (const size_t dot = column.find('.'); dot != std::string_view::npos)
-      figures.cells[column] =
-          cell_of(summary.at(column.substr(0, dot)).value(column.substr(dot + 1), Json{}));
+    const size_t dot = column.find('.');
+    const auto table = dot == std::string_view::npos ? summary.end() : summary.find(column.substr(0, dot));
+    if (table != summary.end() && table->is_object())
+      figures.cells[column] = cell_of(table->value(column.substr(dot + 1), Json{}));
   }
-  // Such counts give no shares of the whole load.
-  if (summary.at("synthetic").contains("mixed") || summary.at("synthetic").contains("unsure")) {
-    for (auto& [column, cell] : figures.cells) {
-      if (column.starts_with("synthetic.") && column != "synthetic.offered" && column != "synthetic.digest")
-        cell.clear();
-    }
-  }
+  figures.cells["background"] = describe_background(summary);
   figures.cells["real_mean_delay_ns"] = real_mean_delay(result / "flows.csv");
   const Json& stop = summary.at("stopped");
   figures.cells["handovers_digest"] = handovers_digest(

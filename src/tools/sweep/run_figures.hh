@@ -15,7 +15,7 @@ namespace skein {
 
 // The table's columns after the seed, the varied settings and the verdict. A name with a dot is a key of
 // summary.json.
-inline constexpr std::array<std::string_view, 23> kFigureColumns{"real.offered",
+inline constexpr std::array<std::string_view, 26> kFigureColumns{"real.offered",
                                                                  "real.delivered",
                                                                  "real.queue_full",
                                                                  "real.no_link",
@@ -37,7 +37,10 @@ inline constexpr std::array<std::string_view, 23> kFigureColumns{"real.offered",
                                                                  "folder",
                                                                  "reasons",
                                                                  "real.expired",
-                                                                 "version"};
+                                                                 "version",
+                                                                 "background",
+                                                                 "exact_check.most_delay_off_ns",
+                                                                 "exact_check.most_loss_off"};
 
 // One run, as the table shows it.
 struct RunFigures {

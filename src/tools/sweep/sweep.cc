@@ -10,11 +10,13 @@
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "cluster/capacity/amounts.hh"
+#include "model/scenario/replayed.hh"
 #include "results/report/report_data.hh"
 #include "tools/client/client.hh"
 #include "tools/client/host_hold.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/progress.hh"
+#include "tools/client/stored_replay.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/measure_notes.hh"
 #include "tools/sweep/sweep_report.hh"
@@ -42,13 +44,23 @@ bool is_running(Client client, const std::string& id) {
   return std::any_of(running.begin(), running.end(), [&](const Status& status) { return status.run == id; });
 }
 
+// Offline, the check against the exact model is the whole answer.
+ScenarioBundle bundle_to_run(const PlannedRun& run, bool offline) {
+  return offline && !run.has_exact_background ? with_exact_background(run.bundle()) : run.bundle();
+}
+
 // A noted id is only a name, which release 0.3.0 could give to two runs.
 bool is_run_of(Client& client, const StoredRun& stored, const PlannedRun& planned) {
   const nlohmann::json summary = nlohmann::json::parse(stored.usual().summary);
   ScenarioBundle bundle = read_bundle(client.results(), stored.run);
   bundle.erase(kWorkingFolderFile);
+  const auto name_of_bundle = [offline = summary.at("offline").get<bool>()](const ScenarioBundle& each) {
+    return run_name(resolve_bundle(each), offline);
+  };
+  const bool was_replaced = summary.at("offline") == true && !planned.has_exact_background;
   return release_of(summary) == SKEIN_VERSION &&
-         run_name(resolve_bundle(bundle), summary.at("offline")) == planned.name;
+         name_of_bundle(bundle) ==
+             (was_replaced ? name_of_bundle(bundle_to_run(planned, true)) : planned.name);
 }
 
 // A run that stopped by itself, because it fell behind, is finished: its verdict says so.
@@ -302,7 +314,7 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   folder_.note_start(run.name, id);
   std::optional<HostHold> hold;
   if (allocation.group) hold.emplace(HostDirectory(*allocation.group), Hold{.run = id});
-  allocation.run(id, run.bundle(), rules);
+  allocation.run(id, bundle_to_run(run, allocation.options.offline), rules);
   started_as = id;
   // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
   allocation.state();
@@ -313,7 +325,7 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   } catch (const InputError& error) {  // The id is not the user's input. The run has gone with a disk.
     throw NotSaved(error.what());
   }
-  return collect(run, client, stored, release);
+  return collect(run, allocation, client, stored, release);
 }
 
 // A run that was started before may have ended without its sweep, and on a cluster may still be going.
@@ -326,7 +338,7 @@ std::optional<RunFigures> Sweep::recover(const PlannedRun& run, const Allocation
     Client client = allocation.client();
     const StoredRun stored = client.settle(*id);
     if (!is_run_of(client, stored, run) || unfinished(stored) || !watch_.is_current(run)) return std::nullopt;
-    return collect(run, client, stored, [] {});
+    return collect(run, allocation, client, stored, [] {});
   } catch (const InputError&) {  // It never started, or is in another store.
     return std::nullopt;
   } catch (const NotSaved&) {  // Its hosts are gone.
@@ -334,10 +346,16 @@ std::optional<RunFigures> Sweep::recover(const PlannedRun& run, const Allocation
   }
 }
 
-RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun& stored,
-                          const Release& release) const {
+RunFigures Sweep::collect(const PlannedRun& run, const Allocation& allocation, Client& client,
+                          StoredRun stored, const Release& release) const {
   if (std::optional<RunFigures> if_unfinished = unfinished(stored)) return std::move(*if_unfinished);
   const ChangedFiles changed = watch_.note_end(run);
+  if (awaits_check(stored)) stored = allocation.check(client, stored);
+  // The next try finds the run again, and checks it.
+  if (awaits_check(stored))
+    return {.verdict = "unchecked",
+            .exit_status = 4,
+            .cells = {{"run", stored.run}, {"reasons", "its check was cut short"}}};
   client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
   if (folder_.is_finished(run.name)) {
     const bool is_degraded = has_lost_host(read_summary(folder_.result(run.name)));

@@ -52,7 +52,7 @@ class Sweep {
   RunFigures attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
                      std::string& started_as) const;
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
-  RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
+  RunFigures collect(const PlannedRun& run, const Allocation& allocation, Client& client, StoredRun stored,
                      const Release& release) const;
   RunFigures figures_in(const PlannedRun& run) const;
   void count_hosts(size_t job, size_t answering);

@@ -159,6 +159,7 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
     study = std::make_shared<Study>(loaded.scenario.study);
   }
   run.study = study;
+  run.has_exact_background = loaded.scenario.background.is_exact();
   std::set<std::string> endpoints;
   for (const Endpoint& endpoint : loaded.scenario.endpoints) endpoints.insert(endpoint.name);
   run.absent_endpoints = &absent_beside_[std::move(endpoints)];

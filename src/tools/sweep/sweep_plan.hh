@@ -34,6 +34,7 @@ struct PlannedRun {
   std::shared_ptr<const Study> study;               // One for all runs of an arm.
   // Those that other runs have and this one does not. Held by the plan.
   const std::set<std::string>* absent_endpoints = nullptr;
+  bool has_exact_background = true;
 
   ScenarioBundle bundle() const;
 };

@@ -90,6 +90,21 @@ class SweepPage {
     return html;
   }
 
+  static std::string describe_backgrounds(const Arm& arm) {
+    std::string settings;
+    double delay_ns = 0, loss = 0;
+    for (const auto& [seed, run] : arm.all_runs) {
+      const std::optional<double> off_ns = run->number("exact_check.most_delay_off_ns");
+      if (!off_ns) continue;
+      settings = run->cell("background");
+      delay_ns = std::max(delay_ns, *off_ns);
+      loss = std::max(loss, run->number("exact_check.most_loss_off").value_or(0));
+    }
+    if (settings.empty()) return "";
+    return fmt::format("with {}, pairs were up to {:.2f} ms and {:.2f} points off the exact model", settings,
+                       delay_ns / 1e6, 100 * loss);
+  }
+
   // An arm that lost more runs than another may have lost its hardest ones.
   std::string verdicts() const {
     std::string rows;
@@ -98,6 +113,7 @@ class SweepPage {
       for (const auto& [outcome, count] : arm.outcomes)
         verdicts.push_back(fmt::format("{} {}", count, outcome));
       for (const auto& [seed, run] : arm.all_runs) links.push_back(link_to(*run, fmt::to_string(seed)));
+      if (std::string text = describe_backgrounds(arm); !text.empty()) verdicts.push_back(std::move(text));
       rows += fmt::format("<tr><td>{}<td>{}<td>{}<td>{}\n", html_text(arm.name), fmt::join(links, " "),
                           html_text(fmt::to_string(fmt::join(verdicts, "; "))),
                           html_text(fmt::to_string(fmt::join(arm.left_out, ", "))));

@@ -54,7 +54,7 @@ void add_run(Exposition& out, const Json& summary) {
   out.family("run_duration_seconds", "The scenario's duration.")
       .sample(seconds_of(summary.at("duration_ns")));
   out.family("verdict", "1 for the verdict so far.");
-  for (const char* verdict : {"valid", "usable", "late", "degraded", "incomplete"})
+  for (const char* verdict : {"valid", "usable", "unchecked", "inexact", "late", "degraded", "incomplete"})
     out.sample(summary.at("verdict") == verdict, {{"verdict", verdict}});
 }
 

@@ -7,7 +7,7 @@ from promises.check import describe, find_breaches
 from promises.evidence import Evidence
 from promises.record import Record
 
-from .program import VALID
+from .program import UNCHECKED, VALID
 from .scenario import scenario
 
 MS = 1_000_000
@@ -33,10 +33,11 @@ def stream(sender, to, every, until, start=0, **fields):
     return [Packet(sent, sender, to, **fields) for sent in range(start, until, every)]
 
 
-def send(skein, settings, packets, hosts=1, workers=None, expect=VALID):
+def send(skein, settings, packets, hosts=1, workers=None, expect=VALID, checked=True):
     """Returns the Result, having checked the promises. A packet may be a tuple of Packet's first fields.
 
     The result's `packets` are in order of time, and those of one instant in the order given.
+    Unless it is `checked`, a run with a sample, a lead or slack keeps its own synthetic figures.
     """
     table = skein.folder / f"{skein.new_name('packets')}.csv"
     with table.open("w", newline="") as file:
@@ -44,12 +45,26 @@ def send(skein, settings, packets, hosts=1, workers=None, expect=VALID):
         writer.writerow("from" if field == "sender" else field for field in Packet._fields)
         writer.writerows(sorted((Packet(*each) for each in packets), key=lambda packet: packet.sent_ns))
     options = ("--hosts", hosts, *(("--workers", workers) if workers else ()))
+    if not checked:
+        options, expect = (*options, "--unchecked"), UNCHECKED
     result = skein.run(settings, "--offline", "--packets", table, *options, expect=expect)
     assert len(result.packets) == len(packets)
     evidence = Evidence(result, {}, Record())
     breaches = find_breaches(evidence)
     assert not breaches, describe(evidence, breaches)
     return result
+
+
+def estimate(skein, settings, *options):
+    """An offline run with no real packets that keeps its sample, lead or slack."""
+    result = skein.run(settings, "--offline", "--unchecked", *options)
+    assert result.summary["verdict"] == ("unchecked" if result.summary["background"] else "valid")
+    return result
+
+
+def as_run(result):
+    """The synthetic figures of the packets that a checked run itself had."""
+    return result.summary["exact_check"]["synthetic_as_run"]
 
 
 def world(user=None, **settings):

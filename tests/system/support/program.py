@@ -17,6 +17,7 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 PROGRAM = Path(os.environ.get("SKEIN", REPOSITORY / "build/skein")).resolve()
 
 VALID, BAD_INPUT, DEGRADED, LATE, INCOMPLETE, APP_FAILED = 0, 2, 3, 4, 5, 6
+INEXACT = UNCHECKED = LATE
 # A busy machine stalls, and the verdict then says `late`. That is a true answer, so tests accept it.
 FINISHED = (VALID, LATE)
 

@@ -63,7 +63,7 @@ std::vector<Record> one_of_each_kind() {
       LinkLoads{
           run_time(1), run_time(2), {{NodeId{3}, NodeId{4}, {5, 6, 7, 8}, 9, Nanos{10}}}, {{NodeId{11}}}},
       LoggedAnswer{run_time(1), "rows", true, false},
-      LumpError{{NodeId{1}, NodeId{2}, 3}, 4, Nanos{5}, 6, 7},
+      LumpError{},
       DemandRows{1,
                  {{2,
                    3,

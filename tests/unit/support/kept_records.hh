@@ -20,7 +20,6 @@ class KeptRecords final : public Recorder {
   void write(const Notice& /*record*/) noexcept override {}
   void write(const AppliedEpoch& record) noexcept override { keep(epochs, record); }
   void write(const BucketSample& record) noexcept override { keep(buckets, record); }
-  void write(const LumpError& record) noexcept override { keep(lump_errors, record); }
   void note_receiver(const Entry& entry) noexcept override { keep(late_receivers, entry.to); }
   void vouch_for_entries(RunTime time) noexcept override {
     const std::lock_guard lock{mutex_};
@@ -41,7 +40,6 @@ class KeptRecords final : public Recorder {
   std::vector<Hop> hops;
   std::vector<LinkSample> samples;
   std::vector<BucketSample> buckets;
-  std::vector<LumpError> lump_errors;
   std::vector<AppliedEpoch> epochs;
   std::map<RunTime, size_t> entries_when_vouched;
   std::atomic<RunTime> vouched{kNever};

@@ -5,14 +5,14 @@ import {figures, percent, scaled, span, sum} from 'format';
 const BUSIEST_LISTED = 8;
 
 /** @param {any} summary */
-export function headline({nodes, synthetic, real, releases, handovers, offline}) {
+export function headline({nodes, synthetic, real, releases, handovers, offline, exact_check}) {
   const expired = real.expired > 0 ? `; ${scaled(real.expired)} out of TTL` : '';
   const tiles = [
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
       'Synthetic packets', scaled(synthetic.offered),
-      synthetic.mixed || synthetic.unsure ?
-          (synthetic.mixed ? 'of which some were sampled' : 'whose loss may not be the exact model\'s') :
+      synthetic.mixed ?
+          'of which some were sampled' :
           synthetic.offered > 0 ?
           `${percent(synthetic.delivered, synthetic.offered)} delivered${
               synthetic.mean_delay_ns === null ? '' : `, in ${span(synthetic.mean_delay_ns)}`}` :
@@ -38,6 +38,12 @@ export function headline({nodes, synthetic, real, releases, handovers, offline})
     ],
     ['Handovers', scaled(handovers.total), `${scaled(handovers.cross_host)} across hosts`],
   ];
+  if (exact_check?.pairs > 0) {
+    tiles.push([
+      'Off the exact model', span(exact_check.most_delay_off_ns),
+      `and ${figures(100 * exact_check.most_loss_off)} points of loss, at most`
+    ]);
+  }
   return tiles.map(
       ([label, value, note]) =>
           html('div', {}, html('span', {}, label), html('b', {}, value), html('span', {}, note)));
@@ -118,6 +124,18 @@ export function userTable(entries) {
     ];
   });
   return table(['traffic', 'model', 'flows', ...columns.map(([heading]) => heading)], rows);
+}
+
+/** @param {any[]} worst Those of the summary's `exact_check`. */
+export function checkTable(worst) {
+  const signed = (/** @type {number} */ value) => `${value > 0 ? '+' : ''}${value.toFixed(2)}`;
+  return table(
+      ['pair', 'packets', 'mean delay, ms', 'loss, points', 'agrees'],
+      worst.map(
+          (pair) =>
+              [`${pair.from} → ${pair.to}`, scaled(pair.packets),
+               pair.delay_off_ns === null ? '–' : signed(pair.delay_off_ns / 1e6),
+               signed(100 * pair.loss_off), pair.agrees ? 'yes' : html('b', {class: 'bad'}, 'no')]));
 }
 
 /** @param {any[]} hosts */

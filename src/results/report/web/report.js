@@ -2,7 +2,7 @@ import {choice, choose, chosenPair, filtered, followFilter} from 'choices';
 import {byId, embedded, html, refresh} from 'dom';
 import {span} from 'format';
 import {PathMap} from 'map';
-import {about, burstTable, busiestTables, eventTable, flowColumns, headline, hostTable, pairTable, reasons, userTable} from 'panels';
+import {about, burstTable, busiestTables, checkTable, eventTable, flowColumns, headline, hostTable, pairTable, reasons, userTable} from 'panels';
 import {Plot, zoomAll} from 'plot';
 import {backlogSpec, distributionSpec, hostSpecs, pairSpecs, skySpecs} from 'plot_specs';
 
@@ -78,6 +78,10 @@ if (data.events_left_out > 0) {
 if (data.summary.users) {
   byId('users').hidden = false;
   byId('user-table').append(userTable(data.summary.users));
+}
+if (data.summary.exact_check?.pairs > 0) {
+  byId('exact-check').hidden = false;
+  byId('check-table').append(checkTable(data.summary.exact_check.worst));
 }
 byId('hosts').append(hostTable(data.summary.hosts));
 byId('nodes').append(...busiestTables(data.busiest, data.busiest_links));

@@ -5,7 +5,7 @@ import {byId, embedded, refresh} from 'dom';
 import {Globe} from 'globe';
 import {keyOf, linkLoads, PairList} from 'pair_list';
 import {pairColumns, pairNews} from 'pair_news';
-import {busiestTables, endpointsDown, headline, hostTable, pairTable} from 'panels';
+import {busiestTables, checkTable, endpointsDown, headline, hostTable, pairTable} from 'panels';
 import {Plot} from 'plot';
 import {hostSpecs, pairSpecs} from 'plot_specs';
 import {SmoothClock} from 'positions';
@@ -80,6 +80,9 @@ async function followState() {
   byId('run').hidden = false;
   showBanner(state);
   refresh(byId('headline'), ...headline(summary));
+  const checked = summary.exact_check?.worst ?? [];
+  byId('exact-check').hidden = checked.length === 0;
+  if (checked.length > 0) refresh(byId('check-table'), checkTable(checked));
   refresh(byId('hosts'), hostTable(hostsNow(state)));
   clock.steer(summary.time_ns, stage === 'running' && !summary.offline);
 }
