@@ -89,3 +89,16 @@ def test_one_command_makes_and_starts_a_cluster_on_this_machine(skein):
     assert "already has 3 hosts" in skein("cluster", "up", "--hosts", 2, "--dir", "lab", expect=2).stderr
     assert len(skein.run(scenario(duration="200 ms"), "--cluster", "lab/cluster.toml").hosts) == 3
     skein("cluster", "down", "lab/cluster.toml")
+
+
+@pytest.mark.parametrize("file", ["lab.toml", "a\\tb.toml"])
+def test_files_reach_a_host_whatever_tar_makes_of_their_names_and_its_environment(skein, file):
+    network = Network(skein, ["h0"])
+    skein.prefix = [*network.on("h0"), "env", "TAPE=backup", "TAR_OPTIONS=--exclude=*.pem"]
+    (skein.folder / "backup").write_text("last night's")
+    (skein.folder / "far").mkdir()
+    (skein.folder / "ssh").write_text('shift; cd far && HOME=$PWD exec sh -c "$*"')
+    skein("cluster", "init", file, network.address("h0"))
+    skein("cluster", "up", file, "--ssh", "sh ssh", "--skein", PROGRAM)
+    skein("cluster", "down", file)
+    assert (skein.folder / "backup").read_text() == "last night's"

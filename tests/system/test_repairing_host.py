@@ -1,5 +1,6 @@
 """A host that is repairing its store holds up nothing that the others can do."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -32,8 +33,8 @@ def test_commands_go_to_the_other_hosts_and_a_run_that_needs_it_waits(skein, mac
     assert "running without" not in on_all.wait(FINISHED).stderr
 
 
-def bytes_read(host):
-    return int(Path(f"/proc/{host.process.pid}/io").read_text().split("rchar: ")[1].split()[0])
+def bytes_from_disk(pid):
+    return int(Path(f"/proc/{pid}/io").read_text().split("read_bytes: ")[1].split()[0])
 
 
 def save_a_video(skein, lab, size):
@@ -57,26 +58,37 @@ def test_a_copy_is_sent_once_however_many_hosts_repair(skein, machines):
     assert int(sent) < 1.5 * size
 
 
-def test_up_makes_no_host_in_a_run_read_its_store(skein, machines):
-    size = 16_000_000
-    lab = machines(1)
-    lab.start()
-    save_a_video(skein, lab, size)
-    client = skein.start_run(scenario(duration="600 s"), *lab.options)
-    skein.wait_for_run_time(client, 0.1, *lab.options)
-    before = bytes_read(lab.hosts["h0"])
-    skein("cluster", "up", lab.file)
-    assert bytes_read(lab.hosts["h0"]) - before < size / 2
+@pytest.mark.parametrize("how", ["up", "here", "in a run"])
+def test_up_reads_every_copy_from_the_disk_itself(skein, local_cluster, how):
+    """Rot moves none of a file's times, and leaves the kernel's cached pages as they were."""
+    if subprocess.check_output(["stat", "-f", "-c", "%T", skein.folder], text=True).strip() == "tmpfs":
+        pytest.skip("there is no disk")
+    size = 40_000_000
+    cluster = local_cluster(1)
+    save_a_video(skein, cluster, size)
+    if how == "in a run":
+        client = skein.start_run(scenario(duration="600 s"), *cluster.options)
+        skein.wait_for_run_time(client, 0.1, *cluster.options)
+    if how == "here":
+        (cluster.folder / "cluster.keys/client.pem").rename(skein.folder / "client.pem")
+    largest_output(cluster.folder / "h0").read_bytes()
+    before = bytes_from_disk(cluster.pid("h0"))
+    skein("cluster", "up", cluster.file, *(("--here", "h0") if how == "here" else ()))
+    assert bytes_from_disk(cluster.pid("h0")) - before >= size
+    if how == "here":
+        (skein.folder / "client.pem").rename(cluster.folder / "cluster.keys/client.pem")
 
 
-def test_up_makes_no_host_that_stayed_up_read_its_store(skein, machines):
-    size = 16_000_000
-    lab = machines(1)
-    lab.start()
-    save_a_video(skein, lab, size)
-    before = bytes_read(lab.hosts["h0"])
-    skein("cluster", "up", lab.file)
-    assert bytes_read(lab.hosts["h0"]) - before < size / 2
+def test_up_here_mends_a_copy_or_says_that_it_cannot(skein, local_cluster):
+    cluster = local_cluster(2)
+    save_a_video(skein, cluster, 100_000)
+    copy = largest_output(cluster.folder / "h0")
+    sound = flip_a_bit(copy, 50_000)
+    skein("cluster", "up", cluster.file, "--here", "h0")
+    assert copy.read_bytes() == sound
+    cluster.down()
+    flip_a_bit(copy, 50_000)
+    assert "no sound copy" in skein("cluster", "up", cluster.file, "--here", "h0", expect=5).stderr
 
 
 def flip_a_bit(file, place):
@@ -130,7 +142,7 @@ def test_two_disks_may_be_lost_once_a_host_is_back_with_its_oldest_result_damage
 
 
 @pytest.mark.faults
-def test_up_waits_for_the_end_of_a_run_to_have_a_changed_file_read(skein, machines):
+def test_up_mends_a_copy_during_a_run(skein, machines):
     lab = machines(2)
     lab.start()
     save_a_video(skein, lab, 100_000)
@@ -138,9 +150,6 @@ def test_up_waits_for_the_end_of_a_run_to_have_a_changed_file_read(skein, machin
     client = skein.start_run(scenario(duration="600 s", host_timeout="30 s"), *lab.options, "--hosts", 2)
     skein.wait_for_run_time(client, 0.1, *lab.options)
     sound = flip_a_bit(copy, 50_000)
-    up = skein.start("cluster", "up", lab.file)
-    wait_until(lambda: "waiting for the check of the store on h0," in up.stderr, "`up` to wait")
-    assert "is damaged" not in lab.hosts["h0"].stderr
-    skein("stop", *lab.options)
-    up.wait(0)
+    skein("cluster", "up", lab.file)
     assert copy.read_bytes() == sound
+    assert client.status is None

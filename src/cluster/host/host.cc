@@ -26,6 +26,14 @@ std::string describe_stall() {
   return fmt::format("its disk has not answered for {} s", DiskWatch::kPatience.count());
 }
 
+// A host's key lies on that host, where every application can read it. Hosts measure each other, and
+// `cluster up --here` may have no other key.
+bool is_open_to_hosts(const ControlMessage& request) {
+  const auto* const repair = std::get_if<AskRepair>(&request);
+  return std::holds_alternative<AskEcho>(request) ||
+         (repair != nullptr && repair->is_alone && !repair->is_handed_over);
+}
+
 }  // namespace
 
 Host::Host(HostOptions options)
@@ -198,8 +206,7 @@ void Host::serve_client(ControlChannel& client) {
     while (true) {
       const ControlMessage request = client.receive(kNoHurry);
       try {
-        // A host's key lies on that host, where every application can read it. Hosts only measure each other.
-        if (client.peer() != kClientName && !std::holds_alternative<AskEcho>(request))
+        if (client.peer() != kClientName && !is_open_to_hosts(request))
           throw std::runtime_error(
               fmt::format("this is the key of host {}; commands need client.pem", client.peer()));
         if (is_unfit_ && !std::holds_alternative<AskShutDown>(request))
@@ -222,16 +229,6 @@ std::string Host::reserved_run() const {
 bool Host::is_idle() const {
   const std::shared_lock lock(mutex_);
   return reserved_for_.empty() && !is_rehearsing_;
-}
-
-// maintain() does the work, between runs.
-void Host::wait_until_checked() {
-  const std::shared_ptr<void> waiting = upkeep_.await_check();
-  replicator_->find_unread();
-  while (!is_checked()) {
-    if (shutting_down_) throw std::runtime_error("it is shutting down");
-    std::this_thread::sleep_for(std::chrono::milliseconds{20});
-  }
 }
 
 void Host::require_restored() {

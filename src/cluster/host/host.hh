@@ -84,7 +84,6 @@ class Host {
   HostRun& started_run(const std::string& id);
   std::string reserved_run() const;
   void wait_until_restored();
-  void wait_until_checked();
   bool is_idle() const;
   void do_round();
   // For what another host could answer. Throws CatchingUp.

@@ -147,9 +147,7 @@ void Host::answer(ControlChannel& client, const AskStatus& request) {
   lock.lock();
   last_words_.add_to(status, request.run);
   status.is_catching_up = is_catching_up() || (next_cluster_ && reserved_for_.empty());
-  status.wants_a_gap = replicator_ && reserved_for_.empty() &&
-                       upkeep_.wants_a_gap(system_scheduler().now(), replicator_->check());
-  status.is_checking = restored_ && !is_checked();
+  status.wants_a_gap = replicator_ && reserved_for_.empty() && upkeep_.wants_a_gap(system_scheduler().now());
   lock.unlock();
   if (!request.run.empty() && status.word_on != request.run && status.run != request.run && replicator_) {
     if (std::optional<Progress> word = stored_words_.on(request.run)) {
@@ -211,17 +209,24 @@ void Host::answer(ControlChannel& client, const AskExec& request) {
 void Host::answer(ControlChannel& client, const AskRepair& request) {
   wait_until_restored();
   if (!replicator_) return client.send(Done{});
-  if (request.reads == AskRepair::Reads::kUnread) wait_until_checked();
-  if (request.reads == AskRepair::Reads::kEverything) {
-    replicator_->check_everything();
-  } else if (!reserved_run().empty()) {
+  if (request.checks) {
+    const WorkWatch watch([&](const WorkDone& done) { client.send(done); });
+    replicator_->check_everything([this] { return !is_idle(); }, [&](uint8_t percent) {
+      if (shutting_down_) throw std::runtime_error("it is shutting down");
+      WorkWatch::report({.percent = percent});
+    });
+  }
+  if (!reserved_run().empty()) {
     if (request.is_handed_over) replicator_->end_arrival();
-    return client.send(Done{replicator_->describe_damage()});
+    return client.send(Done{replicator_->replace_damaged()});
   }
   const std::vector<std::string> unsaved =
       rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
   if (request.is_handed_over) replicator_->end_arrival();
-  std::vector<std::string> trouble = trouble_in(repair(true, true));
+  RepairReport report = repair(true, true);
+  if (report.met_run) return client.send(Done{replicator_->replace_damaged()});
+  if (request.is_alone) report.unreachable.clear();
+  std::vector<std::string> trouble = trouble_in(std::move(report));
   // They may be what takes the room.
   if (!trouble.empty()) trouble.insert(trouble.end(), unsaved.begin(), unsaved.end());
   client.send(Done{std::move(trouble)});

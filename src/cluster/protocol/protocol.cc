@@ -26,7 +26,7 @@ inline auto fields(Counts& m) {
 inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {
   return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word,
-                  m.host_timeout, m.is_catching_up, m.wants_a_gap, m.is_checking);
+                  m.host_timeout, m.is_catching_up, m.wants_a_gap);
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
@@ -48,7 +48,7 @@ inline auto fields(Scene& m) { return std::tie(m.header, m.machine, m.critical_c
 inline auto fields(AskStop& m) { return std::tie(m.run); }
 inline auto fields(AskChange& m) { return std::tie(m.run, m.keys); }
 inline auto fields(ChangeMade& m) { return std::tie(m.at, m.at_unix_ns); }
-inline auto fields(AskRepair& m) { return std::tie(m.is_handed_over, m.reads); }
+inline auto fields(AskRepair& m) { return std::tie(m.is_handed_over, m.checks, m.is_alone); }
 inline auto fields(AskRestart& m) { return std::tie(m.hosts); }
 inline auto fields(AskShutDown& /*m*/) { return std::tie(); }
 inline auto fields(AskSetup& /*m*/) { return std::tie(); }

@@ -136,8 +136,7 @@ struct Status {
 
   std::vector<std::string> awaited;  // The runs for which clients hold it.
   bool is_catching_up = false;       // It is repairing its store, or about to restart, and takes no run.
-  bool wants_a_gap = false;          // Its upkeep is overdue or awaited, and a run would cut that short.
-  bool is_checking = false;          // It has yet to read some of its store, or to mend what that showed.
+  bool wants_a_gap = false;          // Its upkeep is overdue, and a run would cut that short.
 
   bool is_idle() const { return state == State::kIdle; }
   bool is_running() const { return state == State::kRunning; }
@@ -156,17 +155,12 @@ struct ChangeMade {
   RunTime at{};
   int64_t at_unix_ns = 0;
 };
-// Answer: Done, when the host has read what it is asked to. Unless it is then in a run, it first restores its
-// copies.
+// The host restores its copies, or in a run only those that are damaged. Answer: Done, with the trouble. Any
+// number of WorkDone may come first.
 struct AskRepair {
-  enum class Reads : uint8_t {
-    kLittle,
-    kUnread,      // See Scrubber. It does that between runs.
-    kEverything,  // At once.
-  };
-
   bool is_handed_over = false;  // See Arrival.
-  Reads reads = Reads::kLittle;
+  bool checks = false;          // It first reads all of its store from the disk.
+  bool is_alone = false;        // The other hosts may have yet to be started. Its own key may ask for this.
 };
 // The host reads its cluster file again, and declines unless that has these hosts. It takes no new run, and
 // restarts with that file once it is idle and no client needs it. Answer: Done, at once.

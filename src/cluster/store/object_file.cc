@@ -73,7 +73,7 @@ void ObjectFileWriter::write_block(BlockKind kind, std::string_view payload) {
   offset_ += block_.size();
 }
 
-ObjectFileReader::ObjectFileReader(const DiskFile& file) : file_(file), size_(file.size()) {
+ObjectFileReader::ObjectFileReader(const DiskFile& file) : file_(&file), size_(file.size()) {
   const Block header = read_block(0);
   try {
     FieldReader fields{header.payload};
@@ -117,7 +117,7 @@ ObjectInfo ObjectFileReader::to_seal(Block block) const {
 
 std::pair<BlockKind, size_t> ObjectFileReader::read_start(uint64_t offset) const {
   std::array<char, kBlockStart> start{};
-  read_exactly(file_, start.data(), start.size(), offset);
+  read_exactly(*file_, start.data(), start.size(), offset);
   FieldReader fields{{start.data(), start.size()}};
   const auto kind = fields.number<BlockKind>();
   return {kind, fields.number<uint32_t>()};
@@ -128,7 +128,7 @@ ObjectFileReader::Block ObjectFileReader::read_block(uint64_t offset) {
   if (length > kMaxBlock) throw Damaged(fmt::format("the block at byte {} has an impossible length", offset));
 
   block_.resize(length + kBlockOverhead);
-  read_exactly(file_, block_.data(), block_.size(), offset);
+  read_exactly(*file_, block_.data(), block_.size(), offset);
   FieldReader whole{block_};
   const std::string_view covered = whole.raw(kBlockStart + length);
   if (whole.number<uint64_t>() != checksum(covered, offset)) {

@@ -71,6 +71,8 @@ class ObjectFileReader {
   ObjectInfo read_seal();
   // Empty once a seal that matches the content has been read.
   std::string_view next();
+  // For the same file, opened anew.
+  void go_on_in(const DiskFile& file) { file_ = &file; }
   // Reads the one block there.
   void check_block(uint64_t offset) { read_block(offset); }
   // The places of the blocks that ObjectContent describes, and of the next. Reads no content.
@@ -91,7 +93,7 @@ class ObjectFileReader {
   Block read_block(uint64_t offset);
   ObjectInfo to_seal(Block block) const;
 
-  const DiskFile& file_;
+  const DiskFile* file_;
   uint64_t size_ = 0;
   uint64_t offset_ = 0;
   ObjectKey key_;

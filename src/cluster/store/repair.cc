@@ -59,12 +59,6 @@ RepairReport Replicator::repair(bool is_asked) {
   }
 }
 
-void Replicator::find_unread() {
-  const std::lock_guard lock{*repairing_};
-  scrubber_.find_unread();
-  note_unread();
-}
-
 void Replicator::read_unread() {
   if (check_ != StoreCheck::kReading) return;
   const std::lock_guard lock{*repairing_};
@@ -84,15 +78,48 @@ void Replicator::note_unread() {
   }
 }
 
-std::vector<std::string> Replicator::describe_damage() {
+std::vector<std::string> Replicator::describe_unsound(bool with_unchecked) {
   std::vector<std::string> lines;
   for (const auto& [key, why] : store_.contents().damaged)
     lines.push_back(fmt::format("{} is damaged, and no sound copy could be had ({})", key.text(), why));
+  for (const auto& [key, why] : scrubber_.failures()) {
+    if (with_unchecked) lines.push_back(fmt::format("{} could not be checked ({})", key.text(), why));
+  }
   return lines;
 }
 
-void Replicator::check_everything() {
-  for (const ObjectInfo& info : store_.list()) store_.verify(info.key);
+void Replicator::check_everything(const std::function<bool()>& is_busy, const std::function<void(uint8_t)>& tell) {
+  constexpr int kRestPerRead = 4;
+  constexpr Nanos kShortestRest = std::chrono::milliseconds{1}, kLongestRest = std::chrono::seconds{1};
+  uint64_t total = 1;
+  for (const ObjectInfo& info : store_.list()) total += info.bytes + Scrubber::kBytesPerObject;
+  std::unique_lock lock{*repairing_};
+  const uint64_t before = scrubber_.bytes_read();
+  scrubber_.make_all_unread();
+  // The second pass is for files that have changed during the first.
+  for (int pass = 0; pass < 2; ++pass) {
+    if (pass > 0) scrubber_.find_unread();
+    for (note_unread(); scrubber_.has_unread(); lock.lock()) {
+      const Nanos began = scheduler_.now();
+      const bool is_light = is_busy();
+      is_light ? scrubber_.step_lightly() : scrubber_.step();
+      note_unread();
+      const uint64_t percent = 100 * (scrubber_.bytes_read() - before) / total;
+      lock.unlock();
+      tell(static_cast<uint8_t>(std::min<uint64_t>(percent, 99)));
+      const Nanos rest = is_light ? kRestPerRead * (scheduler_.now() - began) : Nanos{0};
+      scheduler_.sleep(std::clamp(rest, kShortestRest, kLongestRest));
+    }
+  }
+}
+
+std::vector<std::string> Replicator::replace_damaged() {
+  const std::lock_guard lock{*repairing_};
+  for (const ObjectKey& key : store_.list_damaged()) {
+    const std::shared_ptr<void> intake = attendance_.intakes().add(key, Intakes::IfComing::kWait);
+    fetch(key);
+  }
+  return describe_unsound(true);
 }
 
 void Replicator::end_arrival() {
@@ -160,11 +187,7 @@ RepairReport Replicator::try_repair(bool is_asked) {
   }
   if (all.has_every_host() && !is_behind) attendance_.mark_caught_up(!peers_.network().is_disowned());
   keep_company(all.has_every_host() && !all.has_overruled && !attendance_.arrival().is_joining);
-  std::vector<std::string> unsound = describe_damage();
-  if (is_asked) {
-    for (const auto& [key, why] : scrubber_.failures())
-      unsound.push_back(fmt::format("{} could not be checked ({})", key.text(), why));
-  }
+  const std::vector<std::string> unsound = describe_unsound(is_asked);
   report.problems.insert(report.problems.end(), unsound.begin(), unsound.end());
   report.complete = report.complete && unsound.empty();
   if (!report.complete || !attendance_.is_caught_up()) amiss_ = true;

@@ -17,6 +17,12 @@ void Scrubber::find_unread() {
   });
 }
 
+void Scrubber::make_all_unread() {
+  store_.set_sound_files({});
+  is_reading_all_ = true;
+  find_unread();
+}
+
 bool Scrubber::heed_damage() {
   const unsigned damage = store_.damage_count();
   if (is_reading_all_) damage_seen_ = damage;
@@ -41,6 +47,10 @@ void Scrubber::step() {
   next_pass_ = scheduler_.now() + kBetweenPasses;
 }
 
+void Scrubber::step_lightly() {
+  read_slice(unread_, slice_bytes_ / 16, [] { return false; });
+}
+
 void Scrubber::step_slowly() {
   if (must_stop_() || scheduler_.now() < next_slice_) return;
   if (daily_.keys.empty() && scheduler_.now() >= next_pass_) {
@@ -53,18 +63,18 @@ void Scrubber::step_slowly() {
   next_slice_ = scheduler_.now() + kBetweenSlices;
 }
 
-void Scrubber::read_slice(Pass& pass) {
-  for (uint64_t spent = 0; !pass.keys.empty() && spent < slice_bytes_ && !must_stop_();) {
+void Scrubber::read_slice(Pass& pass, uint64_t bytes, const std::function<bool()>& must_stop) {
+  for (const uint64_t end = bytes_read_ + bytes; !pass.keys.empty() && bytes_read_ < end && !must_stop();) {
     const ObjectKey& key = pass.keys.back();
     try {
       if (!pass.reader) {
-        spent += kBytesPerObject;
+        bytes_read_ += kBytesPerObject;
         failures_.erase(key);
         pass.changed = store_.last_change(key);
-        pass.reader = store_.open(key);
+        pass.reader = store_.open_from_disk(key);
       }
       const size_t block = pass.reader->next().size();
-      spent += block;
+      bytes_read_ += block;
       if (block > 0) continue;
       store_.confirm(pass.reader->info());
       store_.note_sound(key, pass.changed);
@@ -76,6 +86,7 @@ void Scrubber::read_slice(Pass& pass) {
     pass.reader.reset();
     pass.keys.pop_back();
   }
+  if (pass.reader) pass.reader->let_go();
 }
 
 }  // namespace skein

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "cluster/store/layout.hh"
 #include "cluster/store/object_file.hh"
@@ -156,11 +157,25 @@ class Store::Reader final : public ObjectReader {
 
   std::string_view next() override {
     std::string_view block;
-    checked([&] { block = blocks_->next(); });
+    checked([&] {
+      if (!file_) open_again();
+      block = blocks_->next();
+    });
     return block;
   }
 
+  void let_go() override {
+    if (file_) identity_ = std::exchange(file_, nullptr)->identity();
+  }
+
  private:
+  void open_again() {
+    std::unique_ptr<DiskFile> file = open_object_file(*store_.disk_, path_of(info_.key));
+    if (!file || file->identity() != identity_) throw StoreError(info_.key.text() + " has gone");
+    file_ = std::move(file);
+    blocks_->go_on_in(*file_);
+  }
+
   template <typename Step>
   void checked(Step step) {
     try {
@@ -172,7 +187,8 @@ class Store::Reader final : public ObjectReader {
 
   Store& store_;
   ObjectInfo info_;
-  const std::unique_ptr<DiskFile> file_;
+  std::unique_ptr<DiskFile> file_;
+  uint64_t identity_ = 0;  // Of the file that it has let go.
   std::optional<ObjectFileReader> blocks_;
 };
 
@@ -233,6 +249,15 @@ std::unique_ptr<ObjectReader> Store::open(const ObjectKey& key) {
   std::unique_ptr<ObjectReader> reader = open_if_there(key);
   if (!reader) throw StoreError("there is no " + key.text() + " here");
   return reader;
+}
+
+std::unique_ptr<ObjectReader> Store::open_from_disk(const ObjectKey& key) {
+  try {
+    if (const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path_of(key))) file->drop_cache();
+  } catch (const Damaged& damage) {
+    report_damage(key, nullptr, 0, damage);
+  }
+  return open(key);
 }
 
 std::optional<std::string> Store::read(const ObjectKey& key) {

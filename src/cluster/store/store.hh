@@ -46,6 +46,8 @@ class ObjectReader {
   virtual const ObjectInfo& info() const = 0;
   // The next block, checked, and valid until the next call; empty at the end. Throws Damaged.
   virtual std::string_view next() = 0;
+  // Closes its file until the next block, so that removing that frees its room. next() then throws StoreError.
+  virtual void let_go() {}
 
   std::string read_all();
 };
@@ -125,6 +127,8 @@ class Store {
 
   // Only sealed objects are visible. One that is found damaged is missing until all of it reads well again.
   std::unique_ptr<ObjectReader> open(const ObjectKey& key);
+  // The same, but nothing is read from what the kernel has cached.
+  std::unique_ptr<ObjectReader> open_from_disk(const ObjectKey& key);
   // All of a small one. Nothing if it is missing or damaged.
   std::optional<std::string> read(const ObjectKey& key);
   std::optional<ObjectInfo> find(const ObjectKey& key);

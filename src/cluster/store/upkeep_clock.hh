@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 
 #include "base/time.hh"
 
@@ -32,18 +31,11 @@ class UpkeepClock {
            (is_time || check == StoreCheck::kMending || (check == StoreCheck::kDone && is_overdue(now)));
   }
   // Clients should give the host no run for now.
-  bool wants_a_gap(Nanos now, StoreCheck check) const {
-    return is_overdue(now) || (waiting_ > 0 && check != StoreCheck::kDone);
-  }
+  bool wants_a_gap(Nanos now) const { return is_overdue(now); }
   // One that no run has cut short, whatever it achieved.
   void note_round(Nanos now, StoreCheck check) {
     next_ = now + kInterval;
     if (check == StoreCheck::kDone) overdue_at_ = now + kLongestWithout;
-  }
-  // A client waits for the check for as long as the answer is kept.
-  std::shared_ptr<void> await_check() {
-    ++waiting_;
-    return {nullptr, [this](void* /*nothing*/) { --waiting_; }};
   }
 
  private:
@@ -51,7 +43,6 @@ class UpkeepClock {
 
   Nanos next_{};
   std::atomic<Nanos> overdue_at_;
-  std::atomic<int> waiting_ = 0;
 };
 
 }  // namespace skein

@@ -92,7 +92,10 @@ class ClusterCommand final : public Command {
     }
     refuse_twin(host, was_in);
     const bool is_started = start_host_here(cluster, host, carries_over_, arrival_);
-    return is_started || !carries_over_ ? ExitStatus::kOk : static_cast<ExitStatus>(kFolderTakenStatus);
+    if (carries_over_) return is_started ? ExitStatus::kOk : static_cast<ExitStatus>(kFolderTakenStatus);
+    const std::vector<std::string> trouble = check_host_here(cluster, host);
+    warn(trouble);
+    return trouble.empty() ? ExitStatus::kOk : ExitStatus::kIncomplete;
   }
 
   Cluster local_cluster() const {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <future>
 #include <regex>
 
 #include "base/decimal.hh"
@@ -123,25 +122,6 @@ Followed follow_the_file(const HostDirectory& directory, const HostCensus& censu
   return {trouble, true, std::move(holds)};
 }
 
-std::vector<std::string> repair_each_host(const HostDirectory& directory, bool is_handed_over) {
-  constexpr std::chrono::seconds kSaysWhyAfter{10};
-  std::future<std::vector<std::string>> trouble = std::async(std::launch::async, [&] {
-    return trouble_from_each(directory, AskRepair{is_handed_over, AskRepair::Reads::kUnread});
-  });
-  while (trouble.wait_for(kSaysWhyAfter) == std::future_status::timeout) {
-    std::vector<size_t> checking;
-    for (size_t host = 0; const Reply& reply : directory.survey()) {
-      if (reply.status && reply.status->is_checking) checking.push_back(host);
-      ++host;
-    }
-    if (checking.empty()) continue;
-    remark("skein: waiting for the check of the store on {}, which goes on between runs\n",
-           directory.names_of(checking));
-    break;
-  }
-  return trouble.get();
-}
-
 }  // namespace
 
 HostSpec parse_host(const std::string& text, size_t position) {
@@ -160,6 +140,14 @@ HostSpec parse_host(const std::string& text, size_t position) {
           .data = name};
 }
 
+// Its `address` may be one that only other machines can reach.
+std::vector<std::string> check_host_here(const Cluster& cluster, HostSpec host) {
+  if (!host.is_loopback()) host.address = "127.0.0.1";
+  if (!host.listen.empty()) host.address = host.listen;
+  const HostDirectory directory({cluster.file, cluster.credentials, {host}}, host.name);
+  return check_stores(directory, {.checks = true, .is_alone = true});
+}
+
 UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
   const HostCensus census(directory);
@@ -171,7 +159,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const auto add = [&](std::vector<std::string> lines) {
     std::ranges::move(lines, std::back_inserter(trouble));
   };
-  add(repair_each_host(directory, followed.is_handed_over));
+  add(check_stores(directory, {.is_handed_over = followed.is_handed_over, .checks = true}));
 
   const std::vector<Reply> replies = directory.survey();
   try {

@@ -103,10 +103,8 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
   });
   const HostDirectory leaving = directory_of(staying.cluster(), former);
   for (const HostDirectory* const hosts : {&leaving, &staying}) {
-    in_parallel(hosts->size(), [&](size_t host) {
-      return hosts->ask_patiently<Done>(*hosts->connect(host),
-                                        AskRepair{.reads = AskRepair::Reads::kEverything});
-    });
+    std::vector<std::string> unchecked = check_stores(*hosts, {.checks = true}, Trouble::kFailuresOnly);
+    if (!unchecked.empty()) return unchecked;
   }
   const std::vector<std::string> not_passed_on =
       trouble_from_each(leaving, AskPassOn{staying.cluster().hosts});

@@ -10,9 +10,9 @@
 
 namespace skein {
 
-HostDirectory::HostDirectory(Cluster cluster)
+HostDirectory::HostDirectory(Cluster cluster, std::string_view key)
     : cluster_(std::move(cluster)),
-      dialer_(std::make_shared<Dialer>(Credentials{cluster_.credentials, kClientName})) {}
+      dialer_(std::make_shared<Dialer>(Credentials{cluster_.credentials, key})) {}
 
 std::unique_ptr<ControlChannel> HostDirectory::connect(size_t host, Nanos patience, bool is_padded) const {
   const Greeting greeting{.silent = names_looked_out_for(), .is_padded = is_padded};

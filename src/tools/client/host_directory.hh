@@ -40,7 +40,8 @@ class HostDirectory {
   // How long a host that is merely busy may take to answer.
   static constexpr Nanos kAnswerWithin = kHostSilence + std::chrono::milliseconds{500};
 
-  explicit HostDirectory(Cluster cluster);
+  // `key` names the credentials that it calls with.
+  explicit HostDirectory(Cluster cluster, std::string_view key = kClientName);
 
   const Cluster& cluster() const { return cluster_; }
   size_t size() const { return cluster_.hosts.size(); }

@@ -2,14 +2,30 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "tools/client/in_parallel.hh"
 
 namespace skein {
 
-std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request) {
+namespace {
+
+std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request, Trouble wanted,
+                                           const std::function<void(size_t host, uint8_t percent)>& hear) {
   const std::vector<Done> answers = in_parallel(directory.size(), [&](size_t host) {
+    const std::shared_ptr<void> end(nullptr, [&](void* /*nothing*/) { hear(host, 100); });
     try {
-      return directory.ask_patiently<Done>(*directory.connect(host), request);
+      const std::unique_ptr<ControlChannel> channel = directory.connect(host);
+      for (channel->send(request);;) {
+        ControlMessage message = directory.receive_while_alive(*channel);
+        const auto* const done = std::get_if<WorkDone>(&message);
+        if (done != nullptr) {
+          hear(host, done->percent);
+          continue;
+        }
+        auto answer = ControlChannel::expect<Done>(std::move(message));
+        return wanted == Trouble::kAll ? answer : Done{};
+      }
     } catch (const std::runtime_error& error) {
       return Done{{error.what()}};
     }
@@ -20,6 +36,26 @@ std::vector<std::string> trouble_from_each(const HostDirectory& directory, const
       trouble.push_back(directory.cluster().hosts[host].name + ": " + note);
   }
   return trouble;
+}
+
+}  // namespace
+
+std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request) {
+  return trouble_from_each(directory, request, Trouble::kAll, [](size_t /*host*/, uint8_t /*percent*/) {});
+}
+
+std::vector<std::string> check_stores(const HostDirectory& directory, const AskRepair& request, Trouble wanted) {
+  constexpr std::chrono::seconds kShownEvery{5};
+  std::vector<std::atomic<uint8_t>> percents(directory.size());
+  auto trouble = std::async(std::launch::async, [&] {
+    return trouble_from_each(directory, request, wanted, [&](size_t host, uint8_t percent) { percents[host] = percent; });
+  });
+  while (trouble.wait_for(kShownEvery) == std::future_status::timeout) {
+    const auto slowest = std::ranges::min_element(percents, {}, [](const auto& each) { return each.load(); });
+    WorkWatch::report({"checking the store of " + directory.cluster().hosts[slowest - percents.begin()].name, *slowest});
+  }
+  WorkWatch::report({.percent = 100});
+  return trouble.get();
 }
 
 std::vector<std::string> broken_results(const Listing& listing) {

@@ -53,7 +53,7 @@ void LabHost::live() {
   while (process_.is_alive() && (in_run_since_ || !is_outdated_)) {
     if (!in_run_since_) replicator_.read_unread();
     if (!restored_ || upkeep_.is_due(process_.now(), in_run_since_.has_value(), replicator_.check())) {
-      if (restored_ && upkeep_.wants_a_gap(process_.now(), replicator_.check()))
+      if (restored_ && upkeep_.wants_a_gap(process_.now()))
         lab_.simulation.count("gaps that a host asked for");
       if (!archive_.maintain(!restored_, !restored_).met_run)
         upkeep_.note_round(process_.now(), replicator_.check());
@@ -65,7 +65,7 @@ void LabHost::live() {
 
 bool LabHost::wants_run() const {
   return restored_ && !in_run_since_ && !is_outdated_ &&
-         !upkeep_.wants_a_gap(process_.now(), replicator_.check());
+         !upkeep_.wants_a_gap(process_.now());
 }
 
 void LabHost::restart_after_run() {
@@ -73,17 +73,10 @@ void LabHost::restart_after_run() {
   replicator_.attendance().mark_outdated();
 }
 
-void LabHost::repair(AskRepair::Reads reads) {
+void LabHost::check_store() {
   while (!restored_ && process_.is_alive()) process_.sleep(10ms);
-  if (reads == AskRepair::Reads::kEverything) {
-    replicator_.check_everything();
-  } else {
-    const std::shared_ptr<void> waiting = upkeep_.await_check();
-    replicator_.find_unread();
-    while (replicator_.check() != StoreCheck::kDone && process_.is_alive()) process_.sleep(20ms);
-    if (in_run_since_) return;
-  }
-  archive_.maintain(true, true);
+  replicator_.check_everything([this] { return in_run_since_.has_value(); }, [](uint8_t /*percent*/) {});
+  if (in_run_since_ || archive_.maintain(true, true).met_run) replicator_.replace_damaged();
 }
 
 std::vector<std::string> LabHost::take_over(size_t staying) {

@@ -22,7 +22,7 @@ class LabHost {
 
   // What `cluster up` asks. The last two are for a fiber of its process.
   void restart_after_run();
-  void repair(AskRepair::Reads reads);
+  void check_store();
   std::vector<std::string> take_over(size_t staying);
 
  private:

@@ -225,10 +225,10 @@ class SweepWorld {
         client_.sleep(simulation_.between(0s, kAway));
         cluster_up();
         simulation_.require(simulation_.now() - back < 2min, "`cluster up` waited for more than one run");
-        simulation_.require(std::ranges::all_of(readers_, [&](size_t each) { return each == host; }),
-                            "a host that had stayed up read old data again");
       } else {
         client_.sleep(UpkeepClock::kLongestWithout + 2min);
+        simulation_.require(std::ranges::all_of(readers_, [&](size_t each) { return each == host; }),
+                            "a host that had stayed up read old data again");
       }
       simulation_.require(lab_.drives[host].keeps(kOldest), "a host that came back still has its damage");
       is_faulty_ = false;
@@ -239,7 +239,7 @@ class SweepWorld {
     for (size_t host = 0; host < lab_.hosts(); ++host) {
       while (!host_at(host) && client_.is_alive()) client_.sleep(10ms);
     }
-    on_each_host(lab_.hosts(), [](LabHost& host) { host.repair(AskRepair::Reads::kUnread); });
+    on_each_host(lab_.hosts(), [](LabHost& host) { host.check_store(); });
   }
 
   void join() {
@@ -291,7 +291,7 @@ class SweepWorld {
     for (size_t host = 0; host < lab_.hosts(); ++host) restart(host);
     client_.sleep(5min);
     checker_.require_three_copies(simulation_.now());
-    damage_a_copy(lab_.hosts(), true);
+    damage_a_copy(lab_.hosts(), simulation_.chance(0.5));
     cluster_up();
     checker_.require_three_copies(simulation_.now());
   }
@@ -306,7 +306,7 @@ class SweepWorld {
     checker_.require_three_copies(simulation_.now());
     const size_t staying = lab_.hosts() - 1;
     damage_a_copy(staying, false);
-    on_each_host(lab_.hosts(), [](LabHost& host) { host.repair(AskRepair::Reads::kEverything); });
+    on_each_host(lab_.hosts(), [](LabHost& host) { host.check_store(); });
     on_each_host(staying, [&](LabHost& host) {
       simulation_.require(host.take_over(staying).empty(), "a hand-over failed");
     });

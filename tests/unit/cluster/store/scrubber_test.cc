@@ -154,6 +154,18 @@ TEST_F(Scrubbing, DamageInOneObjectHasEverythingRead) {
   EXPECT_EQ(store.damage_count(), 2);
 }
 
+TEST_F(Scrubbing, HoldsNoFileOpenBetweenSlices) {
+  store.set_sound_files({});
+  scrubber.step();
+  ASSERT_TRUE(scrubber.has_unread());
+  std::error_code closed;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd"))
+    EXPECT_NE(std::filesystem::read_symlink(descriptor, closed).filename(), "part");
+  store.remove("2-new");
+  EXPECT_GT(slices_to_read_the_unread(), 0);
+  EXPECT_EQ(store.damage_count(), 0);
+}
+
 TEST_F(Scrubbing, SoDoesDamageThatAnotherReaderHasFound) {
   ASSERT_EQ(slices_to_find_damage(), 0);
   damage("1-old", 0.95);
