@@ -49,6 +49,7 @@ void note_safety(StoredRun& stored, const SaveReport& report) {
 }
 
 [[noreturn]] void refuse_unknown(const RunView& view) {
+  if (view.never_started) throw InputError(fmt::format("run {} never started", view.run));
   if (view.removed || view.has_every_host()) refuse_missing(view.run);
   throw NotSaved(
       fmt::format("run {} was not found: {}, and may hold it", view.run, silence_of(view.unreachable)));
@@ -185,7 +186,8 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
 
 RunView Archive::look_up(const Catalog& catalog, const std::string& run, size_t least_hosts) const {
   RunView view = view_of(catalog, run);
-  if (hosts() - view.unreachable.size() < least_hosts) throw NotSaved(silence_of(view.unreachable));
+  if (least_hosts > 0 && hosts() < least_hosts + view.unreachable.size())
+    throw NotSaved(silence_of(view.unreachable));
   if (view.is_empty() && (view.removed || !view.running)) refuse_unknown(view);
   return view;
 }
@@ -414,10 +416,12 @@ std::string Archive::excerpt(const ObjectKey& key, uint64_t bytes, PacketId pack
 }
 
 void Archive::remove(const std::string& run, const Roll& clients_hosts) {
+  const auto heed =
+      is_replicated() ? replicator_->outsiders().heed_operators_file(run, clients_hosts) : nullptr;
   const RunView view = view_of(catalog(run), run);
   if (!view.removed) {
     if (view.is_under_way()) refuse_unended(run);
-    if (view.is_empty()) refuse_unknown(view);
+    if (view.is_empty() && !view.never_started) refuse_unknown(view);
     if (!view.has_revision() && !view.has_every_host())
       throw NotSaved(fmt::format("run {} may not have ended: {}", run, silence_of(view.unreachable)));
   }

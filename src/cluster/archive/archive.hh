@@ -63,8 +63,9 @@ class Archive final : public Results {
   std::string last(const std::vector<std::string>& running, bool to_remove) override;
 
   // archive_writing.cc
-  Listing adopt(const std::string& run) override;
   Listing add_check(const std::string& run, const std::string& replay) override;
+  Listing adopt(const std::string& run) override { return adopt(run, {}); }
+  Listing adopt(const std::string& run, const Roll& clients_hosts);
   // A cluster's client concludes in two steps, so that it offers every host the same revision. The first
   // gives the result if there is one, a draft if not, and no run at all while some host is still in it.
   Listing draft(const std::string& run, size_t least_hosts);
@@ -128,7 +129,7 @@ class Archive final : public Results {
   // Throws RecordsMissing unless `first` accounts for every host of the run and for its files, and `view`
   // shows that the run cannot have been saved before.
   void require_records(const RunView& view, const Revision& first) const;
-  bool may_lack_hosts() const { return is_replicated() && replicator_->attendance().may_lack_hosts(); }
+  bool may_lack_hosts() const { return is_replicated() && replicator_->may_lack_hosts(); }
   bool sees_every_author(const RunView& view) const;
   void conclude_with_every_author(RunView& view, Author author);
   void add_late_revision(const RunView& view, std::vector<Revision>& revisions);

@@ -38,8 +38,8 @@ std::string time_by_hosts(const std::string& run, std::span<const Revision> revi
 
 uint64_t Archive::next_order(Nanos unix_time) {
   uint64_t order = std::max<uint64_t>(greatest_order_seen_ + 1, std::max<int64_t>(0, unix_time.count()));
-  for (const ObjectInfo& object : store_.list()) {
-    if (const auto start = start_named(object.key.name)) order = std::max(order, start->order + 1);
+  for (const std::string& name : store_.start_names()) {
+    if (const auto start = start_named(name)) order = std::max(order, start->order + 1);
   }
   return order;
 }
@@ -123,7 +123,7 @@ std::string Archive::last(const std::vector<std::string>& running, bool to_remov
   std::vector<RunView> views;
   std::string unended, starting;
   for (auto& [run, view] : views_of(all, running)) {
-    if (view.removed || run.ends_with(kReplaySuffix)) continue;
+    if (view.removed || view.never_started || run.ends_with(kReplaySuffix)) continue;
     if (view.is_under_way()) {
       unended = run;
       if (!view.start()) starting = run;

@@ -176,12 +176,16 @@ Listing Archive::commit(const std::string& run, const Revision& draft) {
 
 void Archive::leave_to_hosts(const std::string& run) { store_.put({run, kLeftToHosts}, ""); }
 
-Listing Archive::adopt(const std::string& run) try {
-  return settle(run, false);
-} catch (const RecordsMissing&) {
-  RunView view = look_up(run, 0);
-  if (!view.has_revision() && !view.running) conclude_with_every_author(view, Author::kOperator);
-  return settle(run, false);
+Listing Archive::adopt(const std::string& run, const Roll& clients_hosts) {
+  const auto heed =
+      is_replicated() ? replicator_->outsiders().heed_operators_file(run, clients_hosts) : nullptr;
+  try {
+    return settle(run, false);
+  } catch (const RecordsMissing&) {
+    RunView view = look_up(run, 0);
+    if (!view.has_revision() && !view.running) conclude_with_every_author(view, Author::kOperator);
+    return settle(run, false);
+  }
 }
 
 // The copies belong to the run, so the replay can be removed.
@@ -291,11 +295,14 @@ RepairReport Archive::maintain(bool is_asked, bool at_once) {
     try {
       if (RunView read = view; has_rivals) drop_rivals(view, read_revisions(read));
       if (view.running || needs_revision(view)) {
-        const auto has_own_hosts = [&, id = run] {
-          return replicator_->attendance().knows_every_author(id) && sees_every_author(look_up(id, 0));
+        // Only a survey of the run itself asks its own hosts.
+        const auto has_ended = [&, id = run, has_every_host = view.has_every_host()] {
+          if (!has_every_host && !replicator_->attendance().knows_every_author(id)) return false;
+          const RunView closer = look_up(id, 0);
+          return !closer.running && sees_every_author(closer);
         };
-        const bool can_write = !view.running && !may_lack_hosts() &&
-                               (view.has_every_host() || (!view.has_revision() && has_own_hosts()));
+        const bool can_write =
+            !view.running && !may_lack_hosts() && (view.has_revision() ? view.has_every_host() : has_ended());
         if (!can_write || (!at_once && watched.rounds_waited++ <= index_of(replicator_->self()))) {
           replicator_->survey_soon();
           continue;

@@ -4,29 +4,55 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <utility>
 
 #include "cluster/archive/revisions.hh"
 
 namespace skein {
-namespace {
 
-constexpr std::string_view kStart = "start-";
-
-}  // namespace
-
-std::string start_name(RunStart start) { return fmt::format("{}{}-{}", kStart, start.order, start.hosts); }
+std::string start_name(RunStart start) {
+  return fmt::format("{}{}-{}", kStartPrefix, start.order, start.hosts);
+}
 
 std::optional<RunStart> start_named(std::string_view name) {
-  if (!name.starts_with(kStart)) return std::nullopt;
+  if (!name.starts_with(kStartPrefix)) return std::nullopt;
   RunStart start;
   const char* const end = name.data() + name.size();
-  const char* const dash = std::from_chars(name.data() + kStart.size(), end, start.order).ptr;
+  const char* const dash = std::from_chars(name.data() + kStartPrefix.size(), end, start.order).ptr;
   if (dash != end) std::from_chars(dash + 1, end, start.hosts);
   if (start.hosts > kMaxHosts || start_name(start) != name) return std::nullopt;
   return start;
 }
 
 std::string cut_name(HostId host) { return fmt::format("{}{}", kCutPrefix, index_of(host)); }
+
+StartWatch::StartWatch(Store& store, const std::string& run, bool has_peers)
+    : store_(store), run_(run), has_peers_(has_peers) {
+  try {
+    mark_ = store.open_cut({run, kNeverStarted});
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("run {}: {}", run, error.what());
+  }
+}
+
+StartWatch::~StartWatch() {
+  try {
+    if (has_started_) return;
+    if (!has_peers_ && !store_.find({run_, kScenarioObject})) {
+      if (mark_) mark_->discard();
+    } else if (!mark_) {
+      store_.put({run_, kNeverStarted}, {});
+    }
+  } catch (const std::exception& error) {
+    spdlog::debug("run {}: {}", run_, error.what());
+  }
+}
+
+void StartWatch::allow_start() {
+  if (!mark_) return;
+  std::exchange(mark_, nullptr)->discard();
+  store_.sync_discards();
+}
 
 Enrolment::Enrolment(Store& store, const std::string& run, HostId host, const Roll& disks)
     : store_(store), part_{run, part_name(host)}, may_have_begun_(host != HostId{0}) {

@@ -91,6 +91,11 @@ std::map<std::string, RunView> views_of(const Catalog& catalog, const std::vecto
     view.witnesses = catalog.witnesses;
     view.has_outside_witness = catalog.has_outside_witness;
     view.lost_disks = hosts_with_lost_disks.size();
+    const Holding* const mark = view.find({kNeverStarted});
+    view.never_started = mark != nullptr && !mark->info.torn && !view.has_records() && !view.has_revision();
+    if (!view.never_started) continue;
+    view.holdings.clear();
+    view.lost.clear();
   }
   return views;
 }

@@ -23,6 +23,7 @@ struct RunView {
   size_t lost_disks = 0;
   bool running = false;  // Some host is still in it.
   bool removed = false;
+  bool never_started = false;  // It is then as good as empty. See StartWatch.
 
   bool has_every_host() const { return unreachable.empty(); }
   bool is_empty() const { return holdings.empty() && lost.empty(); }

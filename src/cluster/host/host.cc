@@ -66,6 +66,9 @@ Host::~Host() {
 }
 
 std::vector<std::string> Host::restore() {
+  if (replicator_)
+    replicator_->outsiders().note_file(
+        archive_.next_order(std::chrono::system_clock::now().time_since_epoch()));
   for (const std::string& unsaved : rescue_output()) spdlog::warn("{}", unsaved);
   std::vector<std::string> trouble = trouble_in(repair(true, true));
   const Deadline deadline = after(kWaitForPeers);

@@ -147,6 +147,7 @@ void Host::answer(ControlChannel& client, const AskStatus& request) {
   lock.lock();
   last_words_.add_to(status, request.run);
   status.is_catching_up = is_catching_up() || (next_cluster_ && reserved_for_.empty());
+  status.hosts_in_file = static_cast<uint32_t>(cluster_.hosts.size());
   status.wants_a_gap = replicator_ && reserved_for_.empty() && upkeep_.wants_a_gap(system_scheduler().now());
   lock.unlock();
   if (!request.run.empty() && status.word_on != request.run && status.run != request.run && replicator_) {
@@ -211,10 +212,11 @@ void Host::answer(ControlChannel& client, const AskRepair& request) {
   if (!replicator_) return client.send(Done{});
   if (request.checks) {
     const WorkWatch watch([&](const WorkDone& done) { client.send(done); });
-    replicator_->check_everything([this] { return !is_idle(); }, [&](uint8_t percent) {
-      if (shutting_down_) throw std::runtime_error("it is shutting down");
-      WorkWatch::report({.percent = percent});
-    });
+    replicator_->check_everything([this] { return !is_idle(); },
+                                  [&](uint8_t percent) {
+                                    if (shutting_down_) throw std::runtime_error("it is shutting down");
+                                    WorkWatch::report({.percent = percent});
+                                  });
   }
   if (!reserved_run().empty()) {
     if (request.is_handed_over) replicator_->end_arrival();
@@ -237,7 +239,11 @@ void Host::answer(ControlChannel& client, const AskRestart& request) {
   if (!replicator_ || !std::ranges::equal(next.hosts, request.hosts, &HostSpec::is_at))
     throw std::runtime_error(fmt::format("its own file, {}, has other hosts", cluster_.file.string()));
   next.hosts[index_of(next.find(spec_.name))].data = spec_.data;
-  replicator_->attendance().mark_outdated();
+  try_to_listen_as(next[next.find(spec_.name)]);
+  const auto is_new = [&](const HostSpec& host) {
+    return std::ranges::none_of(cluster_.hosts, [&](const HostSpec& known) { return known.is_at(host); });
+  };
+  if (std::ranges::any_of(next.hosts, is_new)) replicator_->attendance().mark_outdated();
   std::unique_lock lock(mutex_);
   next_cluster_ = std::move(next);
   lock.unlock();

@@ -13,7 +13,9 @@ struct Answers {
     send(LastRun{archive.last(request.running, request.to_remove)});
   }
   void operator()(const AskDraft& request) const { send(archive.draft(request.run, request.least_hosts)); }
-  void operator()(const AskAdopt& request) const { send(archive.adopt(request.run)); }
+  void operator()(const AskAdopt& request) const {
+    send(archive.adopt(request.run, {request.hosts.begin(), request.hosts.end()}));
+  }
   void operator()(const AskCommit& request) const { send(archive.commit(request.run, request.draft)); }
 
   void operator()(const AskLeaveToHosts& request) const {

@@ -17,7 +17,7 @@ inline auto fields(FolderRules& m) { return std::tie(m.inputs, m.ignored, m.outp
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,
                   m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.replay, m.order,
-                  m.own_scratch, m.host_timeout, m.forms, m.no_moves);
+                  m.own_scratch, m.host_timeout, m.forms, m.no_moves, m.places);
 }
 inline auto fields(Counts& m) {
   return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,
@@ -26,7 +26,7 @@ inline auto fields(Counts& m) {
 inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {
   return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word,
-                  m.host_timeout, m.is_catching_up, m.wants_a_gap);
+                  m.host_timeout, m.is_catching_up, m.wants_a_gap, m.hosts_in_file);
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
@@ -63,7 +63,7 @@ inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_dr
 inline auto fields(AskKeepRevision& m) { return std::tie(m.run, m.revision); }
 inline auto fields(AskAddCheck& m) { return std::tie(m.run, m.replay); }
 inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
-inline auto fields(AskAdopt& m) { return std::tie(m.run); }
+inline auto fields(AskAdopt& m) { return std::tie(m.run, m.hosts); }
 inline auto fields(AskLeaveToHosts& m) { return std::tie(m.run); }
 inline auto fields(AskCommit& m) { return std::tie(m.run, m.draft); }
 inline auto fields(AskLast& m) { return std::tie(m.running, m.to_remove); }

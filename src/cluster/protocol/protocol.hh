@@ -95,6 +95,7 @@ struct RunPlan {
   // Only a loss changes who has a satellite, so a study of one knows beforehand which go down. It is off
   // since a slow host then holds the rest up for good: journal/a-slow-machine.md.
   bool no_moves = false;
+  std::string places;  // Of `hosts`, as a Roll's text. See Outsiders.
 };
 
 // One host's share of the figures in a summary that only grow.
@@ -137,6 +138,8 @@ struct Status {
   std::vector<std::string> awaited;  // The runs for which clients hold it.
   bool is_catching_up = false;       // It is repairing its store, or about to restart, and takes no run.
   bool wants_a_gap = false;          // Its upkeep is overdue, and a run would cut that short.
+
+  uint32_t hosts_in_file = kMaxHosts;  // By which it judges how many copies are enough.
 
   bool is_idle() const { return state == State::kIdle; }
   bool is_running() const { return state == State::kRunning; }
@@ -217,6 +220,7 @@ struct AskSettle {
 };
 struct AskAdopt {
   std::string run;
+  std::vector<std::string> hosts;  // As in AskRemove.
 };
 struct AskKeepRevision {
   std::string run, revision;

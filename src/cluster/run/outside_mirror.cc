@@ -187,7 +187,7 @@ void keep_mirror(Caller& caller, Archive& archive, const std::atomic<bool>& is_h
   // A sender that has only fallen silent may go on, and have its run saved without this host.
   if (!has_hung_up) open.reset();
   const bool is_over =
-      has_some && !replicator.attendance().may_lack_hosts() && replicator.catalog(terms.run).running.empty();
+      has_some && !replicator.may_lack_hosts() && replicator.catalog(terms.run).running.empty();
   try {
     if (has_some && (has_said_goodbye || (has_hung_up && is_over))) archive.store().vouch_for(terms.run);
   } catch (const std::system_error& error) {

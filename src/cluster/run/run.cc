@@ -20,7 +20,10 @@ constexpr Nanos kNewsOfDisks = 3s;
 HostRun::~HostRun() { work_.part().stop_following_output(); }
 
 void HostRun::prepare() {
+  if (self() == HostId{0})
+    start_watch_.emplace(store_, id(), replicator_ != nullptr && plan_.hosts.size() > 1);
   RunRules rules = work_.prepare();
+  rules.before_start = [this] { start_watch_->allow_start(); };
   enrolment_.emplace(store_, id(), self(), replicator_ != nullptr ? replicator_->disks() : Roll{});
   {
     const std::lock_guard lock(mutex_);
@@ -28,6 +31,7 @@ void HostRun::prepare() {
   }
   for (step(0ms); !has_started();) step(kQuickStep);
   enrolment_->begin();
+  if (start_watch_) start_watch_->note_start();
 }
 
 void HostRun::carry_out() {

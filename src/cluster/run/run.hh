@@ -65,6 +65,7 @@ class HostRun {
   Store& store_;
   const Replicator* const replicator_;
   const RunPlan plan_;
+  std::optional<StartWatch> start_watch_;
   std::optional<Enrolment> enrolment_;  // Outlives `work_`, which seals the part.
   LocalWork work_;
   // Requests from other threads, for the next step.

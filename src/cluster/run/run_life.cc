@@ -101,6 +101,10 @@ void RunLife::wait_for_start() {
     const Nanos period = asked_ || rules_.offline ? 1ns : rules_.start_period;
     const Nanos wait = ((rules_.start_offset - Nanos{soonest.unix_ns}) % period + period) % period;
     if (wait > kLongestWaitForStart) return;
+    if (rules_.before_start) {
+      std::exchange(rules_.before_start, nullptr)();
+      return wait_for_start();  // Time has passed.
+    }
     start_ = soonest;
     start_->zero += wait;
     start_->unix_ns += wait.count();

@@ -25,6 +25,7 @@ struct RunRules {
   std::set<std::string> ending_apps;  // If there are any, the run ends once they all have.
   // Run time 0 must be `start_offset` past a multiple of `start_period` in Unix time.
   Nanos start_period{1}, start_offset{0};
+  std::function<void()> before_start;  // The first host calls it once, before it fixes the start.
 };
 
 // The state machine of a run on one host, from being ready to its goodbye: when to start, stop, drain and
@@ -90,7 +91,7 @@ class RunLife {
   bool peers_have_reached(RunState state);
   void give_up(Stop::Reason reason, const std::string& why);
 
-  const RunRules rules_;
+  RunRules rules_;
   RunWork& work_;
   RunTransport& transport_;
 

@@ -156,7 +156,7 @@ void LocalWork::save_scenario() {
   SaveReport report;
   try {
     host_.archive.store().put(key, plan_.bundle);
-    host_.archive.store().put(start, {});
+    host_.archive.store().put(start, plan_.places);
     if (self_ != HostId{0}) return;
     report = host_.archive.save({key, start});
   } catch (const std::system_error& error) {

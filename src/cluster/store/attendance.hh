@@ -61,7 +61,7 @@ class Attendance {
   Arrival arrival() const { return arrival_; }
   void set_arrival(Arrival arrival) { arrival_ = arrival; }
 
-  // The cluster has gone on to another file, with which this host will restart.
+  // The cluster has gone on to a file with further hosts, with which this host will restart.
   void mark_outdated() { is_outdated_ = true; }
   // Whether hosts that are not in its file may have a run, or its result.
   bool may_lack_hosts() const { return is_outdated_ || arrival().is_heir; }

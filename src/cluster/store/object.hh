@@ -10,7 +10,9 @@ namespace skein {
 
 // The objects that fix a run's result. One that is lost cannot be made again.
 inline constexpr std::string_view kRevisionPrefix = "revision-";
-// The streams of Store::enrol.
+// Its name goes on with the run's order, and it holds the places of the run's hosts as a Roll.
+inline constexpr std::string_view kStartPrefix = "start-";
+// The streams of Store::open_cut.
 inline constexpr std::string_view kCutPrefix = "cut-";
 // Applications' output, which can be of any size.
 inline constexpr std::string_view kAppFilesPrefix = "files-", kOutputPrefix = "output-";

@@ -88,7 +88,8 @@ std::vector<std::string> Replicator::describe_unsound(bool with_unchecked) {
   return lines;
 }
 
-void Replicator::check_everything(const std::function<bool()>& is_busy, const std::function<void(uint8_t)>& tell) {
+void Replicator::check_everything(const std::function<bool()>& is_busy,
+                                  const std::function<void(uint8_t)>& tell) {
   constexpr int kRestPerRead = 4;
   constexpr Nanos kShortestRest = std::chrono::milliseconds{1}, kLongestRest = std::chrono::seconds{1};
   uint64_t total = 1;
@@ -217,6 +218,9 @@ size_t Replicator::mend(const Holding& holding, const Catalog& all, const StoreS
     return ranked;
   };
   std::vector<HostId> untried = those_in_reach(hosts());
+  // The cluster may have gone on without this host, and restored the run onto new disks. A peer that still
+  // has it in its file fetches the tombstone.
+  if (is_tombstone) std::erase_if(untried, [&](HostId host) { return !peers_.network().is_known_to(host); });
   // A host that has come back is likely the one that lost the copy, and it has the time to fetch it.
   std::stable_partition(untried.begin(), untried.end(),
                         [&](HostId host) { return all.catching_up.contains(host); });

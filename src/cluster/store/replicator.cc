@@ -206,7 +206,25 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
   });
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);
+  if (!run.empty()) heed_outsiders(catalog);
   return catalog;
+}
+
+// A run that has a result has ended.
+void Replicator::heed_outsiders(Catalog& catalog) {
+  const auto find = [&](std::string_view prefix) {
+    return std::ranges::find_if(catalog.objects,
+                                [&](const Holding& each) { return each.info.key.name.starts_with(prefix); });
+  };
+  const auto start = find(kStartPrefix);
+  if (start == catalog.objects.end() || start->info.bytes == 0 || !catalog.running.empty() ||
+      find(kRevisionPrefix) != catalog.objects.end())
+    return;
+  if (const std::optional<std::string> places = read(*start)) {
+    outsiders_.add_to(catalog, start->info.key, roll_in(*places));
+  } else {
+    catalog.unreachable.push_back(peers_.name_of(start->holders.front()));
+  }
 }
 
 void Replicator::withdraw_removal(const std::string& run, const Roll& seen, HostId keeper) try {

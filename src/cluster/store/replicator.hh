@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/store/catalog.hh"
+#include "cluster/store/outsiders.hh"
 #include "cluster/store/scrubber.hh"
 #include "cluster/store/store.hh"
 #include "cluster/store/store_peers.hh"
@@ -54,6 +55,9 @@ class Replicator {
   StoreSites sites() const { return peers_.network().sites(); }
   Roll disks() const { return peers_.network().disks(); }
   Attendance& attendance() { return attendance_; }
+  Outsiders& outsiders() { return outsiders_; }
+  // Whether hosts that are not in its file may have written a run's result.
+  bool may_lack_hosts() const { return attendance_.may_lack_hosts() || peers_.network().is_replaced(); }
 
   // Give it each Service::kStore caller. Returns when the caller hangs up.
   void serve(Caller& caller);
@@ -88,8 +92,8 @@ class Replicator {
   // Reads a slice of what is unread, if anything is. Between runs, call it as often as can be. See Scrubber.
   void read_unread();
   StoreCheck check() const { return check_; }
-  // Reads every local object from the disk. While the host `is_busy` it rests for most of the time. `tell` hears
-  // the percentage that is done, and may throw to end it.
+  // Reads every local object from the disk. While the host `is_busy` it rests for most of the time. `tell`
+  // hears the percentage that is done, and may throw to end it.
   void check_everything(const std::function<bool()>& is_busy, const std::function<void(uint8_t)>& tell);
   // The part of a repair that may be done in a run. Returns a line for each local copy that may still not be
   // sound.
@@ -119,6 +123,7 @@ class Replicator {
   // Returns how many copies there then are.
   size_t mend(const Holding& holding, const Catalog& all, const StoreSites& known, RepairReport& report);
   Catalog survey(std::string_view run, StoreMessage::Kind request);
+  void heed_outsiders(Catalog& catalog);
   void withdraw_removal(const std::string& run, const Roll& seen, HostId keeper);
   Roll everyone() const;
   void keep_company(bool is_settled);
@@ -128,6 +133,7 @@ class Replicator {
   Scheduler& scheduler_;
   StorePeers peers_;
   Attendance attendance_;
+  Outsiders outsiders_{store_, peers_, scheduler_};
   std::set<HostId> lapsed_;        // Only in a takeover, which has a Replicator of its own.
   std::atomic<bool> amiss_{true};  // Something is known to have too few copies.
   std::atomic<StoreCheck> check_{StoreCheck::kMending};

@@ -14,8 +14,8 @@ namespace skein {
 
 // Reads a store's objects through, the newest first and a slice at a time, so that the store learns of damage
 // before anyone needs them. It reads the disk itself, and keeps no file open between slices. An object is
-// unread until this process has written it or read it through, and again once its file changes. Those are read
-// as fast as it is asked to, and the others slowly, once a day. For one thread at a time. See
+// unread until this process has written it or read it through, and again once its file changes. Those are
+// read as fast as it is asked to, and the others slowly, once a day. For one thread at a time. See
 // journal/overnight-sweeps.md.
 class Scrubber {
  public:

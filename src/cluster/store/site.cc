@@ -27,7 +27,7 @@ bool find_disks(const fs::path& about, std::set<std::string>& disks) {
   if (!below.empty())
     return std::ranges::all_of(below, [&](const fs::path& each) { return find_disks(each, disks); });
   if (!fs::exists(about / "device", hidden)) return false;
-  disks.insert(fs::canonical(about).filename());
+  disks.insert(fs::canonical(about / "device").filename());  // The namespaces of an NVMe drive share it.
   return true;
 }
 

@@ -46,7 +46,8 @@ class ObjectReader {
   virtual const ObjectInfo& info() const = 0;
   // The next block, checked, and valid until the next call; empty at the end. Throws Damaged.
   virtual std::string_view next() = 0;
-  // Closes its file until the next block, so that removing that frees its room. next() then throws StoreError.
+  // Closes its file until the next block, so that removing that frees its room. next() then throws
+  // StoreError.
   virtual void let_go() {}
 
   std::string read_all();
@@ -62,6 +63,7 @@ struct StoreContents {
 enum class Kin : uint8_t {
   kCompany,  // They were in its cluster file when it last caught up, and have been ever since.
   kHeirs,    // It has handed over to them, and has served no cluster since.
+  kFile,     // No kin: the places in its present cluster file, and since when it has had that.
 };
 
 struct RunNotes {
@@ -101,9 +103,13 @@ class Store {
   std::unique_ptr<ObjectWriter> create(const ObjectKey& key);
   // An object whose beginning is worth having: if its writer is destroyed or dies, it is sealed as torn.
   std::unique_ptr<ObjectWriter> stream(const ObjectKey& key);
-  // Notes that this disk is in the key's run, and opens a synced stream that holds only its file's identity.
-  // If its writer is destroyed or dies, that is sealed whole. A copy is sealed as torn: the writer may have
-  // gone on. `disks` are the cluster's, any of which may be given the run's result.
+  // A synced stream that holds only its file's identity. If its writer is destroyed or dies, that is sealed
+  // whole. A copy is sealed as torn: the writer may have gone on.
+  std::unique_ptr<ObjectWriter> open_cut(const ObjectKey& key);
+  // No power cut then brings back a stream that was discarded.
+  void sync_discards();
+  // Notes that this disk is in the key's run, and opens that cut. `disks` are the cluster's, any of which may
+  // be given the run's result.
   std::unique_ptr<ObjectWriter> enrol(const ObjectKey& key, const Roll& disks);
   // False for a store that has been copied or restored since.
   bool was_enrolled(const std::string& run);
@@ -135,6 +141,8 @@ class Store {
   // With no run: of all runs. `will_read` is told of every few of them, as a sign of life.
   StoreContents contents(std::string_view run = {}, const WillRead& will_read = {});
   std::vector<ObjectInfo> list(std::string_view run = {}) { return contents(run).objects; }
+  // The names of all runs' starts. It opens no object, and has most of them from an index.
+  std::vector<std::string> start_names();
   std::vector<ObjectKey> list_damaged(std::string_view run = {});
   // Reads the whole object, and makes sure that it is synced. False if it is missing or damaged.
   bool verify(const ObjectKey& key);
@@ -233,6 +241,10 @@ class Store {
   std::optional<ObjectInfo> read_again(const ObjectKey& key, const std::string& path);
   void bring_back(const ObjectKey& key);
   void drop_set_aside(const ObjectInfo& sound);
+
+  // store_indexes.cc
+  Roll read_start_index();
+  void write_start_index(const Roll& starts);
 
   // store_nests.cc
   void copy_in(const ObjectKey& key, const DiskFile& file);

@@ -9,6 +9,8 @@ namespace skein {
 namespace {
 
 constexpr uint64_t kRoomBesideIndexes = 64 << 20;
+// Has the key of each run's start, after a checksum.
+constexpr const char* kStartIndex = "starts";
 
 std::string sum_of_index(std::string_view index, const ObjectInfo& object) {
   return FieldWriter{}
@@ -23,6 +25,49 @@ std::unique_ptr<ObjectContent> Store::open_content(const ObjectKey& key, BlockPl
   std::unique_ptr<DiskFile> file = open_object_file(*disk_, path_of(key));
   if (!file) throw StoreError("there is no " + key.text() + " here");
   return std::make_unique<ObjectContent>(std::move(file), first, end);
+}
+
+Roll Store::read_start_index() try {
+  const std::unique_ptr<DiskFile> file = disk_->open(kStartIndex);
+  std::string text(file ? file->size() : 0, '\0');
+  if (text.size() < sizeof(uint64_t)) return {};
+  text.resize(file->read(text.data(), text.size(), 0));
+  const std::string_view lines = std::string_view{text}.substr(std::min(text.size(), sizeof(uint64_t)));
+  return text.starts_with(sum_of_index(lines, {})) ? roll_in(lines) : Roll{};
+} catch (const std::system_error&) {
+  return {};
+}
+
+void Store::write_start_index(const Roll& starts) try {
+  if (room() < kRoomBesideIndexes) return;
+  const std::string lines = text_of(starts);
+  const std::unique_ptr<DiskFile> file = create_open({kStartIndex, "index"});
+  file->append(sum_of_index(lines, {}) + lines);
+  disk_->rename(file->path(), kStartIndex);
+} catch (const std::system_error& error) {
+  spdlog::debug("the runs' starts get no index: {}", error.what());
+}
+
+std::vector<std::string> Store::start_names() {
+  constexpr size_t kUnindexedAtMost = 64;
+  const Roll indexed = read_start_index();
+  Roll present;
+  std::vector<std::string> names;
+  size_t unindexed = 0;
+  for (const std::string& run : readable_names_in(*disk_, kRunsFolder)) {
+    const std::string prefix = run + '/';
+    if (const auto key = indexed.lower_bound(prefix); key != indexed.end() && key->starts_with(prefix)) {
+      names.push_back(present.insert(present.end(), *key)->substr(prefix.size()));
+      continue;
+    }
+    for (const std::string& name : readable_names_in(*disk_, path_in(kRunsFolder, run))) {
+      if (!name.starts_with(kStartPrefix) || !may_be_object({run, name})) continue;
+      present.insert(prefix + names.emplace_back(name));
+      ++unindexed;
+    }
+  }
+  if (unindexed > kUnindexedAtMost) write_start_index(present);
+  return names;
 }
 
 void Store::write_index(const ObjectKey& key, std::string_view index) {

@@ -14,7 +14,9 @@ namespace {
 
 constexpr std::string_view kOldTombstoneSuffix = "~removed";
 
-const char* file_of(Kin kin) { return kin == Kin::kCompany ? "company" : "heirs"; }
+const char* file_of(Kin kin) {
+  return kin == Kin::kCompany ? "company" : kin == Kin::kHeirs ? "heirs" : "hosts";
+}
 
 bool has_objects(Disk& disk, const std::string& run) {
   return std::ranges::any_of(disk.names_in(path_in(kRunsFolder, run)), [&](const std::string& name) {
@@ -224,8 +226,9 @@ void Store::drop_mirror(const ObjectKey& key) {
 }
 
 void Store::finish_removals() {
+  const std::vector<std::string> removed = readable_names_in(*disk_, kRemovedFolder);
   for (const std::string& run : disk_->names_in(kRunsFolder)) {
-    if (!is_removed(run)) continue;
+    if (!std::ranges::binary_search(removed, run) || !is_removed(run)) continue;
     try {
       if (has_objects(*disk_, run))
         spdlog::warn("run {} was removed from this store for good, so its files here are deleted", run);

@@ -176,6 +176,12 @@ void Store::leave_note(const std::string& folder, const ObjectKey& key, const Ro
 
 std::unique_ptr<ObjectWriter> Store::enrol(const ObjectKey& key, const Roll& disks) {
   leave_note(kAttendedFolder, key, disks);
+  return open_cut(key);
+}
+
+void Store::sync_discards() { disk_->sync_folder(kOpenFolder); }
+
+std::unique_ptr<ObjectWriter> Store::open_cut(const ObjectKey& key) {
   auto cut = std::make_unique<Writer>(*this, key, true);
   cut->append(identity_of(cut->file()));
   cut->sync();

@@ -3,11 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "cluster/transport/codec.hh"
 
 namespace skein {
 namespace {
+
+bool names(const Roll& file, const std::string& name) {
+  return std::ranges::any_of(file, [&](const std::string& place) { return name_in(place) == name; });
+}
 
 std::string any_disk_from_before_now() {
   const Nanos now = std::chrono::system_clock::now().time_since_epoch();
@@ -24,6 +29,7 @@ TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::file
     names_.push_back(host.name);
     addresses_.push_back(machine_of(host));
     roll_entries_.push_back(roll_entry(host));
+    places_.push_back(place_of(host));
   }
   const size_t own = index_of(cluster_.find(dialer_.credentials().name()));
   const StoreSite& site = told_[own] = site_of_folder(store_folder, addresses_[own]);
@@ -31,7 +37,7 @@ TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::file
                   .text(site.disk)
                   .text(site.machine)
                   .text(disk)
-                  .text(text_of({names_.begin(), names_.end()}))
+                  .text(text_of({places_.begin(), places_.end()}))
                   .take();
   disks_[own] = disk;
 }
@@ -48,6 +54,14 @@ std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) tr
   throw;
 }
 
+std::unique_ptr<MessageChannel> TlsNetwork::dial_place(const std::string& place, Nanos patience) {
+  HostSpec host;
+  std::istringstream(place) >> host.name >> host.port >> host.address;
+  auto channel = std::make_unique<TlsChannel>(dialer_.dial(host, {Service::kStore}, after(patience)));
+  exchange_sites(names_.size(), *channel);
+  return channel;
+}
+
 void TlsNetwork::welcome(const std::string& caller, MessageChannel& channel) {
   exchange_sites(std::ranges::find(names_, caller) - names_.begin(), channel);
 }
@@ -61,13 +75,29 @@ void TlsNetwork::exchange_sites(size_t host, MessageChannel& channel) {
   const std::lock_guard lock(mutex_);
   told_[host] = {std::string(fields.text()), std::string(fields.text()), addresses_[host]};
   disks_[host] = fields.text();
-  disowning_.erase(host);
-  if (!roll_in(fields.text()).contains(names_[index_of(self())])) disowning_.insert(host);
+  files_[host] = roll_in(fields.text());
 }
 
 bool TlsNetwork::is_disowned() const {
   const std::lock_guard lock(mutex_);
-  return !disowning_.empty();
+  return std::ranges::any_of(files_,
+                             [&](const auto& each) { return !names(each.second, names_[index_of(self())]); });
+}
+
+bool TlsNetwork::is_replaced() const {
+  const auto is_new = [&](const std::string& place) {
+    return std::ranges::count(names_, name_in(place)) == 0;
+  };
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(files_, [&](const auto& each) {
+    return !names(each.second, names_[index_of(self())]) && std::ranges::any_of(each.second, is_new);
+  });
+}
+
+bool TlsNetwork::is_known_to(HostId peer) const {
+  const std::lock_guard lock(mutex_);
+  const auto file = files_.find(index_of(peer));
+  return file == files_.end() || file->second.contains(places_[index_of(self())]);
 }
 
 Roll TlsNetwork::disks() const {

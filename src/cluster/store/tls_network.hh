@@ -22,6 +22,9 @@ class TlsChannel final : public MessageChannel {
 };
 
 inline std::string roll_entry(const HostSpec& host) { return roll_entry(host.name, machine_of(host)); }
+inline std::string place_of(const HostSpec& host) {
+  return roll_entry(host.name, std::to_string(host.port) + ' ' + host.address);
+}
 
 // The stores of a real cluster. credentials.name() says which host this is. Each end of a connection begins
 // with its site, and a host that starts calls every other, so all hear of a move or a reboot.
@@ -32,11 +35,15 @@ class TlsNetwork final : public StoreNetwork {
 
   const std::vector<std::string>& hosts() const override { return names_; }
   const std::vector<std::string>& roll_entries() const override { return roll_entries_; }
+  const std::vector<std::string>& places() const override { return places_; }
   HostId self() const override { return cluster_.find(dialer_.credentials().name()); }
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
+  std::unique_ptr<MessageChannel> dial_place(const std::string& place, Nanos patience) override;
   StoreSites sites() const override;
   Roll disks() const override;
   bool is_disowned() const override;
+  bool is_replaced() const override;
+  bool is_known_to(HostId peer) const override;
   void welcome(const std::string& caller, MessageChannel& channel) override;
 
  private:
@@ -44,12 +51,12 @@ class TlsNetwork final : public StoreNetwork {
 
   const Cluster cluster_;
   Dialer dialer_;
-  std::vector<std::string> names_, addresses_, roll_entries_;
+  std::vector<std::string> names_, addresses_, roll_entries_, places_;
   std::string own_site_;      // As it is sent.
   mutable std::mutex mutex_;  // Guards those below.
   std::map<size_t, StoreSite> told_;
   std::map<size_t, std::string> disks_;
-  std::set<size_t> disowning_;
+  std::map<size_t, Roll> files_;  // The places in each peer's.
 };
 
 }  // namespace skein

@@ -55,6 +55,8 @@ FileDescriptor listen_as(const HostSpec& host) {
 
 }  // namespace
 
+void try_to_listen_as(const HostSpec& host) { listen_on(bind_address(host), 0); }
+
 std::shared_ptr<Connection> Caller::accept() {
   connection_->send(greeting().padding(), after(kGreetingTime));
   return connection_;

@@ -27,6 +27,9 @@ class Caller {
 };
 
 // A host's one port.
+// Throws if this machine lacks the address at which the host would listen. It takes no port.
+void try_to_listen_as(const HostSpec& host);
+
 class Listener {
  public:
   // Runs on a thread of the connection's own, for as long as it likes. What it throws is logged.

@@ -159,6 +159,14 @@ Answer ClusterResults::ask(size_t host, const ControlMessage& request) {
     answer = ControlChannel::expect<Answer>(std::move(message));
     return true;
   });
+  if constexpr (std::is_same_v<Answer, Listing>) {
+    size_t most = 0;  // In any host's file. That of `cluster down` also has former hosts.
+    for (const Reply& reply : replies_) most = std::max<size_t>(most, reply.status ? reply.status->hosts_in_file : 0);
+    most = std::min(most, replies_.size());
+    if (host < replies_.size() && replies_[host].counts_too_few(most)) {
+      for (StoredRun& run : answer.runs) run.saved &= is_saved(run.copies, hosts_.size(), most);
+    }
+  }
   return answer;
 }
 
@@ -274,7 +282,7 @@ Listing ClusterResults::settle(const std::string& run, bool or_draft) {
 }
 
 Listing ClusterResults::adopt(const std::string& run) {
-  best_answer(hosts_, AskAdopt{run});
+  best_answer(hosts_, AskAdopt{run, roll_});
   return settle(run, false);
 }
 

@@ -11,8 +11,8 @@ namespace skein {
 // Reads NAME=ADDRESS:PORT, where the name and the port may be left out. Throws InputError.
 HostSpec parse_host(const std::string& text, size_t position);
 
-// Has a host of this machine read its store and restore its copies, and returns the trouble. It needs only that
-// host's key, and the others need not be up.
+// Has a host of this machine read its store and restore its copies, and returns the trouble. It needs only
+// that host's key, and the others need not be up.
 std::vector<std::string> check_host_here(const Cluster& cluster, HostSpec host);
 
 struct UpReport {

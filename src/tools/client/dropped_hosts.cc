@@ -112,12 +112,15 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
   for (const FormerHost& host : former) {
     if (host.has_moved_on || host.state == KnownHost::State::kGivenUp) lapsed.push_back(host.spec);
   }
-  // What a host has removed since it moved on was removed from another cluster.
-  const bool have_some_moved_on = std::erase_if(former, std::mem_fn(&FormerHost::has_moved_on)) > 0;
+  // What a host has removed since it moved on was removed from another cluster. And since one was given up, a
+  // run that it has removed may have been restored.
+  std::erase_if(former, [](const FormerHost& host) {
+    return host.has_moved_on || host.state == KnownHost::State::kGivenUp;
+  });
   std::vector<std::string> trouble;
   if (!former.empty())
     trouble = take_over(staying, directory_of(staying.cluster(), former).cluster().hosts, true, lapsed);
-  if (trouble.empty() && have_some_moved_on)
+  if (trouble.empty() && !lapsed.empty())
     trouble = take_over(staying, leaving.cluster().hosts, false, lapsed);
   if (trouble.empty()) trouble = output_left_behind(staying, leaving, not_passed_on);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));

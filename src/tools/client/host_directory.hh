@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/protocol/control_channel.hh"
+#include "cluster/store/site.hh"
 #include "cluster/transport/cluster.hh"
 #include "cluster/transport/dialer.hh"
 
@@ -27,6 +28,10 @@ struct Reply {
   bool has_spoken() const { return status || refused || is_unfit; }
   bool is_catching_up() const { return status && status->is_catching_up; }
   bool wants_a_gap() const { return status && status->wants_a_gap; }
+  // Whether it goes by a cluster file with so few hosts that it would be content with too few copies.
+  bool counts_too_few(size_t hosts) const {
+    return status && status->hosts_in_file < std::min<size_t>(hosts, kWantedCopies);
+  }
   // Whether it can be given a run, once it has ended any other.
   bool is_ready() const { return status && !status->is_catching_up; }
 };

@@ -190,8 +190,9 @@ std::unique_ptr<HostHold> restart_host_if_outdated(const HostDirectory& director
         std::make_unique<HostHold>(HostDirectory({cluster.file, cluster.credentials, {host}}), Hold{});
     try {
       directory.connect(position)->ask<Done>(AskRestart{cluster.hosts});
-    } catch (const std::runtime_error&) {
-      throw std::runtime_error(refusal.what());
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("{}. It cannot restart by itself: {}", refusal.what(), error.what()));
     }
     remark("skein: {} restarts with this cluster file once its run has ended\n", host.name);
     return hold;

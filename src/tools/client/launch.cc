@@ -13,6 +13,7 @@
 #include "base/mapped_file.hh"
 #include "base/process.hh"
 #include "base/remark.hh"
+#include "cluster/store/tls_network.hh"
 #include "model/scenario/load.hh"
 #include "tools/client/audition.hh"
 #include "tools/client/cluster_control.hh"
@@ -78,7 +79,10 @@ std::vector<HostSpec> ready_hosts(const HostDirectory& directory, const Scenario
     const Reply& reply = replies[host];
     if (reply.refused) throw Refused(reply.trouble);
     const HostSpec& spec = directory.cluster().hosts[host];
-    if (reply.is_ready()) {
+    if (reply.is_ready() && reply.status->is_idle() && reply.counts_too_few(replies.size())) {
+      absences.push_back(spec.name +
+                         ": its cluster file has too few hosts; give it this one, and restart it");
+    } else if (reply.is_ready()) {
       hosts.push_back(spec);
     } else {
       absences.push_back(
@@ -268,7 +272,10 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .host_timeout = host_timeout_of(bundle),
                  .forms = lineup.forms,
                  .no_moves = options.no_moves};
-  for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
+  for (const HostSpec& host : reserved.hosts) {
+    common.hosts.push_back(host.name);
+    common.places += text_of({place_of(host)});
+  }
 
   const auto start = [&](size_t host) {
     RunPlan plan = common;

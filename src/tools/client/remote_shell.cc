@@ -94,7 +94,8 @@ bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShel
   std::ranges::transform(origin, origin.begin(), shell_word);
   const std::string script = fmt::format(
       "if [ \"$( (cd {there} && {checksum}) 2>/dev/null)\" = \"$0\" ]; then {unpack} >/dev/null; else "
-      "rm -f {spare}; mkdir -p {new} {there}/{keys} && {unpack} | TAR_OPTIONS= tar -x -f - --no-same-owner -C {new} && "
+      "rm -f {spare}; mkdir -p {new} {there}/{keys} && {unpack} | TAR_OPTIONS= tar -x -f - --no-same-owner "
+      "-C {new} && "
       "mv -f {new}/{keys}/*.pem {there}/{keys} && mv -f {new}/{file} {there} && rm -r {new} || {{ rm -rf "
       "{new}; exit 1; }}; fi; "
       "(printf '%s\\n' {origin} >{new}.origin && mv -f {new}.origin {there}/{origin_file} || rm -f "
@@ -107,7 +108,8 @@ bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShel
       fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
       fmt::arg("spare", there + shell_word("/.room-" + host.name)), fmt::arg("then", then));
   const std::optional<int> ended =
-      log_in(KeyParcel(fmt::format("TAR_OPTIONS= tar -c -f - --no-unquote --dereference -C {} -- {}", shell_word(folder), files)),
+      log_in(KeyParcel(fmt::format("TAR_OPTIONS= tar -c -f - --no-unquote --dereference -C {} -- {}",
+                                   shell_word(folder), files)),
              fmt::format("{} {} {}\"$(cd {} && {})\"", shell.ssh, shell_word(host.address),
                          shell_word("sh -c " + shell_word(script) + ' '), shell_word(folder), checksum));
   if (!ended) {

@@ -10,14 +10,26 @@ namespace skein {
 
 namespace {
 
-std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request, Trouble wanted,
+// A host declines to give its status for its own key, which shows that it is alive all the same.
+ControlMessage receive_while_alive(const HostDirectory& directory, ControlChannel& host) {
+  for (;;) {
+    try {
+      return directory.receive_while_alive(host);
+    } catch (const HostDeclined&) {
+      continue;
+    }
+  }
+}
+
+std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request,
+                                           Trouble wanted,
                                            const std::function<void(size_t host, uint8_t percent)>& hear) {
   const std::vector<Done> answers = in_parallel(directory.size(), [&](size_t host) {
     const std::shared_ptr<void> end(nullptr, [&](void* /*nothing*/) { hear(host, 100); });
     try {
       const std::unique_ptr<ControlChannel> channel = directory.connect(host);
       for (channel->send(request);;) {
-        ControlMessage message = directory.receive_while_alive(*channel);
+        ControlMessage message = receive_while_alive(directory, *channel);
         const auto* const done = std::get_if<WorkDone>(&message);
         if (done != nullptr) {
           hear(host, done->percent);
@@ -44,15 +56,18 @@ std::vector<std::string> trouble_from_each(const HostDirectory& directory, const
   return trouble_from_each(directory, request, Trouble::kAll, [](size_t /*host*/, uint8_t /*percent*/) {});
 }
 
-std::vector<std::string> check_stores(const HostDirectory& directory, const AskRepair& request, Trouble wanted) {
+std::vector<std::string> check_stores(const HostDirectory& directory, const AskRepair& request,
+                                      Trouble wanted) {
   constexpr std::chrono::seconds kShownEvery{5};
   std::vector<std::atomic<uint8_t>> percents(directory.size());
   auto trouble = std::async(std::launch::async, [&] {
-    return trouble_from_each(directory, request, wanted, [&](size_t host, uint8_t percent) { percents[host] = percent; });
+    return trouble_from_each(directory, request, wanted,
+                             [&](size_t host, uint8_t percent) { percents[host] = percent; });
   });
   while (trouble.wait_for(kShownEvery) == std::future_status::timeout) {
     const auto slowest = std::ranges::min_element(percents, {}, [](const auto& each) { return each.load(); });
-    WorkWatch::report({"checking the store of " + directory.cluster().hosts[slowest - percents.begin()].name, *slowest});
+    WorkWatch::report(
+        {"checking the store of " + directory.cluster().hosts[slowest - percents.begin()].name, *slowest});
   }
   WorkWatch::report({.percent = 100});
   return trouble.get();

@@ -13,7 +13,8 @@ std::vector<std::string> trouble_from_each(const HostDirectory& directory, const
 enum class Trouble : uint8_t { kAll, kFailuresOnly };
 
 // The same for a request to check the stores. It shows how far the slowest host has come.
-std::vector<std::string> check_stores(const HostDirectory& directory, const AskRepair& request, Trouble wanted = Trouble::kAll);
+std::vector<std::string> check_stores(const HostDirectory& directory, const AskRepair& request,
+                                      Trouble wanted = Trouble::kAll);
 
 // A line for each result that cannot be fetched.
 std::vector<std::string> broken_results(const Listing& listing);

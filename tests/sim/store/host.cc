@@ -13,15 +13,25 @@ constexpr Nanos kSliceTime = 1s;
 
 class LabNetwork final : public StoreNetwork {
  public:
-  LabNetwork(Lab& lab, Process& process, size_t self)
-      : lab_(lab), process_(process), self_(self), names_(lab.names) {
-    names_.resize(lab.in_file);
+  LabNetwork(Lab& lab, Process& process, size_t self) : lab_(lab), process_(process), self_(self) {
+    for (size_t host = 0; host < lab.in_file; ++host) machines_.push_back(host);
+    if (lab.own_files.contains(self)) machines_ = lab.own_files.at(self);
+    for (const size_t host : machines_) {
+      names_.push_back(lab.names[host]);
+      places_.push_back(lab.place_of(host));
+    }
   }
 
   const std::vector<std::string>& hosts() const override { return names_; }
-  HostId self() const override { return static_cast<HostId>(self_); }
+  const std::vector<std::string>& places() const override { return places_; }
+  HostId self() const override {
+    return static_cast<HostId>(std::ranges::find(machines_, self_) - machines_.begin());
+  }
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override {
-    return lab_.network.dial(process_, self_, index_of(host), "store", patience);
+    return dial_place(places_[index_of(host)], patience);
+  }
+  std::unique_ptr<MessageChannel> dial_place(const std::string& place, Nanos patience) override {
+    return lab_.network.dial(process_, self_, std::stoul(place.substr(place.find(' '))), "store", patience);
   }
   StoreSites sites() const override {
     std::vector<StoreSite> apart;
@@ -34,7 +44,8 @@ class LabNetwork final : public StoreNetwork {
   Lab& lab_;
   Process& process_;
   size_t self_;
-  std::vector<std::string> names_;
+  std::vector<size_t> machines_;
+  std::vector<std::string> names_, places_;
 };
 
 }  // namespace
@@ -50,6 +61,7 @@ LabHost::LabHost(Lab& lab, Process& process, size_t self, Drive& drive)
 
 void LabHost::live() {
   Process::activity() = "upkeep";
+  replicator_.outsiders().note_file(archive_.next_order(process_.now()));
   while (process_.is_alive() && (in_run_since_ || !is_outdated_)) {
     if (!in_run_since_) replicator_.read_unread();
     if (!restored_ || upkeep_.is_due(process_.now(), in_run_since_.has_value(), replicator_.check())) {
@@ -64,8 +76,7 @@ void LabHost::live() {
 }
 
 bool LabHost::wants_run() const {
-  return restored_ && !in_run_since_ && !is_outdated_ &&
-         !upkeep_.wants_a_gap(process_.now());
+  return restored_ && !in_run_since_ && !is_outdated_ && !upkeep_.wants_a_gap(process_.now());
 }
 
 void LabHost::restart_after_run() {

@@ -36,13 +36,16 @@ struct Lab {
     }
   }
 
+  // As a host's file and a run's start have it. Several machines may have one name.
+  std::string place_of(size_t host) const { return fmt::format("{} {}", names[host], host); }
   size_t hosts() const { return names.size(); }
   bool is_up(size_t host) const { return running[host] != nullptr && running[host]->is_alive(); }
   Process& new_process() { return processes.emplace_back(simulation); }
 
   Simulation& simulation;
   size_t in_file;  // The cluster file has only the first so many hosts. Each reads it as it starts.
-  Nanos glance = UpkeepClock::kInterval;  // How often a host asks its UpkeepClock.
+  std::map<size_t, std::vector<size_t>> own_files;  // The hosts that read another, and those that it has.
+  Nanos glance = UpkeepClock::kInterval;            // How often a host asks its UpkeepClock.
   uint64_t slice_bytes = Scrubber::kSliceBytes;
   size_t scenario_bytes = 0;  // At least.
   std::vector<std::string> names;

@@ -104,7 +104,7 @@ void carry_out(Lab& lab, Process& process, Archive& archive, RunScript& script, 
 bool launch_toy_run(Lab& lab, Process& client, size_t machine, const std::string& run, unsigned ticks,
                     const std::vector<size_t>& group) {
   RunScript& script = lab.scripts[run] = {.id = run, .ticks = ticks};
-  script.order = lab.scripts.size();
+  script.order = client.now().count() + lab.scripts.size();
   std::vector<std::unique_ptr<Socket>> hosts(lab.hosts());
   client.run_together(hosts.size(), [&](size_t host) {
     if (!group.empty() && std::ranges::count(group, host) == 0) return;
@@ -149,7 +149,10 @@ void take_part_in_toy_run(Lab& lab, Process& process, Archive& archive, Socket& 
   std::optional<Enrolment> enrolment;
   try {
     archive.store().put({run, kScenarioObject}, fmt::format("{} hosts;{:{}}", hosts, "", lab.scenario_bytes));
-    const ObjectKey start = archive.store().put({run, start_name({script.order, hosts})}, {}).key;
+    Roll places;
+    for (const size_t machine : script.machines) places.insert(lab.place_of(machine));
+    const ObjectKey start =
+        archive.store().put({run, start_name({script.order, hosts})}, text_of(places)).key;
     if (self == 0 && !archive.save({{run, kScenarioObject}, start}).saved) return;
     enrolment.emplace(archive.store(), run, static_cast<HostId>(self));
   } catch (const std::runtime_error&) {

@@ -47,7 +47,8 @@ void stream_and_save(benchmark::State& state) {
     state.counters["seal_s"] = seconds_for([&] { writer->seal(); });
     state.counters["save_s"] =
         seconds_for([&] { ensure(hosts.replicators[0].save({kKey}).saved, "it saves"); });
-    state.counters["scrub_s"] = seconds_for([&] { hosts.replicators[1].check_everything([] { return false; }, [](uint8_t /*percent*/) {}); });
+    state.counters["scrub_s"] = seconds_for(
+        [&] { hosts.replicators[1].check_everything([] { return false; }, [](uint8_t /*percent*/) {}); });
   }
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);

@@ -225,6 +225,16 @@ TEST_F(OneResultTest, EarlierReleasesRunsFollowTheirHostsClockAndAreNotRemovedIf
   EXPECT_THROW(archive_.last({}, true), InputError);
 }
 
+TEST_F(OneResultTest, TheNextOrderComesFromAnIndexAndFromTheRunsThatItLacks) {
+  for (uint64_t order = 1; order <= 70; ++order)
+    store_.put({fmt::format("r{}", order), start_name({order, 1})}, {});
+  ASSERT_EQ(archive_.next_order(Nanos{0}), 71);
+  std::filesystem::remove(store_.folder() / "runs/r70" / start_name({70, 1}));
+  EXPECT_EQ(archive_.next_order(Nanos{0}), 71) << "it looked into the folder of a run that is in the index";
+  store_.put({"restored", start_name({90, 1})}, {});
+  EXPECT_EQ(archive_.next_order(Nanos{0}), 91);
+}
+
 TEST_F(OneResultTest, ARefusedRunIsNeverLast) {
   put_first({0, 1, 2}, {}, "20231114-221320-000000");
   put_first({}, {}, "20240101-000000-000000");
