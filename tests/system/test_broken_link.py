@@ -78,6 +78,18 @@ def test_one_firewalled_stream_loses_no_host(machines, stream, verdict, may_call
     assert_whole(trial)
 
 
+def test_lost_heartbeats_lose_no_host_while_other_streams_pass(machines):
+    """A full link does this by chance: it drops a few heartbeats running, and no call connects in time."""
+    cluster = machines(2)
+    trial = Trial(cluster, 600, "--sync", "exact").wait_for_traffic()
+    heartbeats = cluster.streams("h1", "h0")[0]
+    cluster.network.bar_calls(["h0", "h1"], ["h0", "h1"], 4)
+    cluster.network.bar_ports([heartbeats])
+    run_on(trial, 6)
+    trial.ask("stop")
+    assert_whole(trial)
+
+
 def test_streams_go_by_another_host_when_their_relay_dies_and_back_when_the_link_mends(machines):
     cluster = machines(4)
     trial = Trial(cluster, 600, "--sync", "exact").wait_for_traffic()

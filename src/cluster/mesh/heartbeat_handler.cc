@@ -131,8 +131,10 @@ void HeartbeatHandler::watch_peers(Nanos now) {
                                              to_seconds(timeout.longest_blockage())));
   }
   beating_ = membership_.beating();
-  for (const PeerCall call : actions.probes)
+  for (const PeerCall call : actions.probes) {
     if (is_worth_calling(call.peer)) prober_.probe(call);
+    if (!membership_.link_to(call.peer).is_relayed()) ask_if_way_is_open(call.peer, now);
+  }
   for (const PeerCall call : actions.renewals)
     if (is_worth_calling(call.peer)) renewer_.probe(call);
   suspected_ = membership_.suspected(now);
@@ -145,6 +147,20 @@ bool HeartbeatHandler::is_worth_calling(HostId peer) {
   if (unanswered_tries(roster_.connection(peer, Stream::kHeartbeats)->descriptor()) == 0) return false;
   lossless_ &= ~only(peer);
   return true;
+}
+
+// A link that is full loses heartbeats, and is too slow for a probe. But the peer's kernel still takes what
+// other streams send. Only its process can answer on the spare line.
+void HeartbeatHandler::ask_if_way_is_open(HostId peer, Nanos now) {
+  uint32_t delivered = 0;
+  for (uint8_t stream = 0; stream < kStreamCount; ++stream) {
+    if (const Connection* const connection = roster_.connection(peer, Stream{stream}))
+      delivered += segments_delivered(connection->descriptor());
+  }
+  Peer& known = peers_[index_of(peer)];
+  const bool has_moved = std::exchange(known.delivered, delivered) != delivered;
+  if (now - std::exchange(known.counted_at, now) < 2 * HostTimeout::kProbeInterval && has_moved)
+    spare_lines_.ask(peer, now);
 }
 
 // Hosts on one kernel are slewed alike.

@@ -43,6 +43,8 @@ class HeartbeatHandler final : public MessageHandler {
   struct Peer {
     Nanos next_beat{};
     bool has_stuck_stream = false;
+    Nanos counted_at{};
+    uint32_t delivered = 0;  // Segments of all the streams, by then.
   };
   struct Answer {
     PeerCall call;
@@ -57,6 +59,7 @@ class HeartbeatHandler final : public MessageHandler {
   void note_stuck_stream(HostId peer, Nanos now);
   void watch_peers(Nanos now);
   bool is_worth_calling(HostId peer);
+  void ask_if_way_is_open(HostId peer, Nanos now);
   void note_slew();
   void keep_time(Nanos now);
   Nanos period() const;

@@ -211,19 +211,28 @@ void limit_buffers(int socket, int bytes) {
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) set_option(socket, SOL_SOCKET, option, bytes / 2);
 }
 
-std::optional<uint64_t> acknowledged_of_more(int socket) {
+namespace {
+
+// All zeros if the kernel has none.
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0) return std::nullopt;
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0 ? tcp_info{} : info;
+}
+
+}  // namespace
+
+uint32_t segments_delivered(int socket) { return info_of(socket).tcpi_delivered; }
+
+std::optional<uint64_t> acknowledged_of_more(int socket) {
+  const tcp_info info = info_of(socket);
   if (info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0) return std::nullopt;
   return info.tcpi_bytes_acked;
 }
 
 // The first probe of a closed window may be on its way, or be the only one for two minutes.
 unsigned unanswered_tries(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0) return 0;
+  const tcp_info info = info_of(socket);
   return std::max<unsigned>(info.tcpi_retransmits, info.tcpi_probes > 1 ? info.tcpi_probes : 0);
 }
 

@@ -34,6 +34,8 @@ void end_keepalive(int socket);
 void limit_buffers(int socket, int bytes);
 // How many bytes the other end has acknowledged, or nothing if that is all of them.
 std::optional<uint64_t> acknowledged_of_more(int socket);
+// How many segments the other end has acknowledged so far, in order or not.
+uint32_t segments_delivered(int socket);
 // How many times in a row the kernel has tried the other end again without an answer. A reader that is only
 // slow still answers, so this stays 0.
 unsigned unanswered_tries(int socket);
