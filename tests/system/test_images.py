@@ -50,6 +50,56 @@ def test_the_entry_point_environment_and_folder_apply_without_a_shell(any_user):
     assert digests_in(result) == {digest}
 
 
+def test_an_images_own_proxy_and_numbers_in_its_arguments_reach_it(skein):
+    settings = {"Entrypoint": ["busybox"], "Cmd": ["env"], "Env": ["http_proxy=http://new-york:3128"]}
+    save_image(skein.folder / "app.tar", busybox(), **settings)
+    save_image(skein.folder / "echo.tar", busybox(), Entrypoint=["echo", "only"], Cmd=["this"])
+    apps = [
+        {"name": "plain"},
+        {"name": "numbers", "args": ["echo", "${streams}", "${verbose}"]},
+        {"name": "none", "image": "echo.tar", "args": []},
+    ]
+    result = skein.run(until_done(*apps, variables={"streams": 4, "verbose": True}))
+    assert "http_proxy=http://new-york:3128" in result.app_output("plain").splitlines()
+    assert [result.app_output(name) for name in ("numbers", "none")] == ["4 true\n", "only\n"]
+
+
+def test_what_is_printed_to_the_first_process_is_the_applications_output(any_user):
+    save_image(any_user.folder / "app.tar", busybox())
+    command = "(echo out >/proc/1/fd/1; echo err >/proc/1/fd/2) >/dev/null 2>&1; :"
+    apps = [{"name": "root", "command": command}, {"name": "web", "user": "web", "command": command}]
+    settings = until_done(*apps, beside=[{"name": "plain", "on": "london", "command": command}])
+    result = any_user.run(settings | {"end_with": ["root", "web", "plain"]})
+    for name in ("root", "web", "plain"):
+        assert [(result.folder / f"apps/{name}.{end}").read_text() for end in ("out", "err")] == [
+            "out\n",
+            "err\n",
+        ]
+
+
+def test_new_names_in_dev_and_changes_to_etc_stay_on_their_endpoint(any_user):
+    save_image(any_user.folder / "app.tar", busybox())
+    name = f"/dev/skein-test-{os.getpid()}"
+    write = f"set -e; for file in {name} /etc/gai.conf /etc/host.conf; do echo changed >$file; done"
+    wait = "cd /skein/scenario; until [ -e written ]; do sleep 0.1; done; "
+    read = wait + f"cat {name} /etc/gai.conf /etc/host.conf 2>/dev/null | busybox grep -c changed; :"
+    devices = "busybox head -c 3 /dev/zero | busybox wc -c; exec 5<>/dev/ptmx; ls /dev/pts"
+    try:
+        result = any_user.run(
+            until_done(
+                {"name": "writer", "command": write + "; echo >/skein/scenario/written"},
+                {"name": "beside", "command": read},
+                {"name": "other", "on": "new-york", "command": read},
+                {"name": "devices", "user": "web", "command": devices},
+            )
+        )
+        assert not Path(name).exists()
+    finally:
+        Path(name).unlink(missing_ok=True)
+    outputs = [result.app_output(name) for name in ("beside", "other", "devices")]
+    assert outputs == ["3\n", "0\n", "3\n0\nptmx\n"]
+
+
 def test_the_user_applies(any_user):
     save_image(any_user.folder / "app.tar", busybox(), {"srv/own": ""}, User="web")
     own = "echo $(id -u) $(id -g) $HOME; echo x >/srv/own; echo x >$SKEIN_OUT/x; cat /srv/own >/dev/stdout"
@@ -174,8 +224,9 @@ def test_an_entry_point_that_is_missing_fails_its_application(skein):
         ({"memory": "1 GB"}, "no cgroups"),
     ],
 )
-def test_what_cannot_be_run_is_refused(skein, keys, cause):
+@pytest.mark.parametrize("command", ["run", "check"])
+def test_what_cannot_be_run_is_refused(skein, command, keys, cause):
     save_image(skein.folder / "app.tar", {"a": ""})
     save_image(skein.folder / "escape.tar", {"../a": ""})
-    assert cause in skein("run", skein.write(until_done({"name": "app", **keys})), expect=BAD_INPUT).stderr
+    assert cause in skein(command, skein.write(until_done({"name": "app", **keys})), expect=BAD_INPUT).stderr
     assert list(skein.folder.glob("data/skein/store/images/*/a")) == []

@@ -75,6 +75,17 @@ LaunchSpec launch_in(const UnpackedImage& unpacked, const AppImage& asked) try {
 
 }  // namespace
 
+void try_image(const fs::path& working_folder, const AppImage& asked) {
+  const fs::path source = working_folder / asked.path;
+  if (fs::is_directory(source)) {
+    launch_in({.root = source}, asked);
+    return;
+  }
+  const TemporaryFolder room{place_for_layers(fs::temp_directory_path())};
+  launch_in({unpack_image(source, room.path() / "root", room.path() / "scratch"), room.path() / "root"},
+            asked);
+}
+
 AppImages::AppImages(const Scenario& scenario, const Placement& placement, HostId host,
                      const fs::path& working_folder, const fs::path& apps_folder) {
   std::map<std::string, uint32_t> image_of_path;

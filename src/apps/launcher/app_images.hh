@@ -13,6 +13,9 @@
 
 namespace skein {
 
+// Unpacks the image somewhere for a moment. Throws InputError if a host could not run it as `asked` says.
+void try_image(const std::filesystem::path& working_folder, const AppImage& asked);
+
 // The images of one host's applications, unpacked, and room for their layers. It must outlive the sandbox.
 class AppImages {
  public:

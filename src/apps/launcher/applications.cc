@@ -68,7 +68,8 @@ size_t most_waiting_shells() {
 // Only root's applications have more than one user to choose from.
 bool may_change_user() { return geteuid() == 0; }
 
-// No endpoint can reach the machine's proxy, and curl would try it even for SKEIN_API.
+// No endpoint can reach the machine's proxy, and curl would try it even for SKEIN_API. An image
+// has none of the machine's variables.
 bool names_a_proxy(std::string_view variable) {
   const std::string_view name = variable.substr(0, variable.find('='));
   return name.ends_with("_proxy") || name.ends_with("_PROXY");
@@ -246,7 +247,7 @@ void Applications::place(LaunchSpec& spec, EndpointId endpoint, const std::strin
     spec.bind_from = folder_;
     spec.bind_at = shown_folder_;
   }
-  std::erase_if(spec.environment, names_a_proxy);
+  if (spec.image.layer == 0) std::erase_if(spec.environment, names_a_proxy);
   for (const auto& [name, value] : scenario_variables(scenario, index_of(endpoint)))
     set_variable(spec.environment, name, value);
   if (const NodeId carrier = setup_.network.carrier_of(setup_.network.endpoint_node(endpoint));

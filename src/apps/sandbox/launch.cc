@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <climits>
@@ -26,9 +27,17 @@ void pass_on_gate(int gate) {
   check_call(fcntl(kGate, F_SETFD, 0), "pass on the gate");
 }
 
-// Init's descriptors are closed first, since others wait for the end of some.
+// Others wait for the end of some.
+void close_inits_files() { syscall(SYS_close_range, kGate + 1, ~0U, 0); }
+
+// /proc/1/fd is a mount of this process's own folder, which gets its new owner only from a look-up by its own
+// name. See proc_pid(5).
+void give_own_files_to_user() {
+  check_call(prctl(PR_SET_DUMPABLE, 1), "become the image's user");
+  check_call(access("/proc/self/fd", F_OK), "become the image's user");
+}
+
 void wait_at_gate() {
-  syscall(SYS_close_range, kGate + 1, ~0U, 0);
   char line = '\n';
   if (write(kGate, &line, 1) != 1 || read(kGate, &line, 1) != 1 || write(kGate, &line, 1) != 1) _exit(1);
   close(kGate);
@@ -58,7 +67,7 @@ void enter_machine(const LaunchSpec& spec, const Station& station, std::span<con
 }
 
 void enter_image(const LaunchSpec& spec, const Station& station, std::span<const int> spaces) {
-  const FileDescriptor layer = enter_space_of_layer(spaces[2], spaces[3]);
+  const HeldLayer layer = enter_space_of_layer(spaces[2], spaces[3]);
   enter_station(station, spaces[0], spaces[1], spec.folder);
   make_layer_the_root(layer, spec);
 }
@@ -105,6 +114,8 @@ void become_command(LaunchSpec spec, uint64_t open_files, const Station& station
     if (own.size() > kGate) pass_on_gate(own[kGate]);
     set_open_file_limit(open_files);
     restore_signals();
+    if (has_image) close_inits_files();
+    if (has_image) give_own_files_to_user();
     if (spec.is_held) wait_at_gate();
     run(spec);
   } catch (const std::exception& error) {

@@ -21,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // What a command takes from its station.
-constexpr std::array kStationsFolders{"/proc", "/sys", "/dev"};
+constexpr std::array kStationsFolders{"/proc", "/sys"};
 constexpr std::array kStationsFiles{"/etc/hosts",      "/etc/resolv.conf", "/etc/hostname",
                                     "/etc/machine-id", "/etc/host.conf",   "/etc/gai.conf"};
 constexpr const char* kPlaces = "room/places";
@@ -35,12 +35,41 @@ void make_open_folder(const fs::path& folder) {
   if (fs::create_directory(folder)) check_call(chmod(folder.c_str(), 0755), "make " + folder.string());
 }
 
+// /dev itself is in the layer, so that a new name there, such as a logger's socket, stays on its endpoint. A
+// mount of ptmx alone finds no terminals.
+void make_places_for_devices(const fs::path& places) {
+  make_open_folder(places / "dev/pts");
+  fs::create_symlink("pts/ptmx", places / "dev/ptmx");
+  for (const fs::directory_entry& entry : fs::directory_iterator{"/dev"}) {
+    const fs::path place = within(places, entry);
+    if (entry.path() == "/dev/log" || fs::exists(fs::symlink_status(place))) continue;
+    if (std::error_code gone; entry.is_symlink(gone)) {
+      fs::copy_symlink(entry, place, gone);
+    } else if (entry.is_directory(gone)) {
+      make_open_folder(place);
+    } else {
+      write_file(place, "");
+    }
+  }
+}
+
+// One that has gone since it was listed is left empty.
+void bring_devices(const fs::path& root, const FileDescriptor& places) {
+  mount_new("devpts", root / "dev/pts", MS_NOSUID | MS_NOEXEC, "newinstance,ptmxmode=0666,mode=0620");
+  for (const fs::directory_entry& place : fs::directory_iterator{path_of_held(places) / "dev"}) {
+    const fs::path device = "/dev" / place.path().filename();
+    if (!place.is_symlink() && device != "/dev/pts" && fs::exists(device))
+      bind_tree(device, within(root, device));
+  }
+}
+
 // They lie between each layer and its image, and hide whatever that has there. So no mount follows its links.
 void make_mount_places(const fs::path& places) {
   for (const char* const folder : kStationsFolders) make_open_folder(within(places, folder));
   for (const char* const folder : {"/etc", kOutInImage, kScenarioInImage})
     make_open_folder(within(places, folder));
   for (const char* const file : kStationsFiles) write_file(within(places, file), "");
+  make_places_for_devices(places);
 }
 
 // Without `volatile`, each layer's end would sync the whole disk.
@@ -88,20 +117,22 @@ std::vector<StationLayer> mount_layers(const LayersSpec& spec) try {
       error.what()));
 }
 
-FileDescriptor enter_space_of_layer(int space, int machines_root) {
+HeldLayer enter_space_of_layer(int space, int machines_root) {
   check_call(setns(space, CLONE_NEWNS), "enter a layer's mount namespace");
   change_root_to(machines_root);
   take_own_mounts();
-  return hold_place(source_named("root"));
+  return {hold_place(source_named("root")), hold_place(source_named(kPlaces))};
 }
 
 // It is moved over the old root, since a process in a plain chroot can make no user namespace.
-void make_layer_the_root(const FileDescriptor& layer, const LaunchSpec& spec) {
+void make_layer_the_root(const HeldLayer& held, const LaunchSpec& spec) {
+  const FileDescriptor& layer = held.root;
   const auto bring = [&](const fs::path& from, const char* to) {
     bind_tree(from, within(path_of_held(layer), to));
   };
   for (const char* const folder : kStationsFolders) bring(folder, folder);
   for (const char* const file : kStationsFiles) bring(file, file);
+  bring_devices(path_of_held(layer), held.places);
   bring(spec.image.out_folder, kOutInImage);
   if (std::error_code absent; fs::is_directory(spec.folder, absent)) bring(spec.folder, kScenarioInImage);
   check_call(fchdir(layer.get()), "enter a layer");

@@ -20,10 +20,14 @@ void keep_sources_of_layers(const LayersSpec& spec);
 // Call it once the common mounts are whole. Throws std::runtime_error with the remedy.
 std::vector<StationLayer> mount_layers(const LayersSpec& spec);
 
+struct HeldLayer {
+  FileDescriptor root, places;  // The second has what lies between the layer and its image.
+};
+
 // These two are for a process with one thread. The first gives it a mount namespace of its own, which still
 // has the machine's files, and returns the layer.
-FileDescriptor enter_space_of_layer(int space, int machines_root);
+HeldLayer enter_space_of_layer(int space, int machines_root);
 // Call it after mount_station_files(), whose mounts it brings along.
-void make_layer_the_root(const FileDescriptor& layer, const LaunchSpec& spec);
+void make_layer_the_root(const HeldLayer& held, const LaunchSpec& spec);
 
 }  // namespace skein

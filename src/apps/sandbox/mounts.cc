@@ -111,13 +111,10 @@ void mirror(const fs::directory_entry& entry, const fs::path& copy) {
 void replace_etc(const fs::path& draft) {
   fs::create_directory(draft);
   mount_empty_folder(draft);
-  for (const char* const own : {"hosts", "resolv.conf", "hostname", "machine-id"})
+  for (const char* const own : {"hosts", "resolv.conf", "hostname", "machine-id", "host.conf", "gai.conf"})
     write_for_all(draft / own, "");
   write_for_all(draft / "nsswitch.conf",
                 with_own_sources_of_hosts(fs::exists(kNameSwitch) ? read_file(kNameSwitch) : ""));
-  // A name stands for both of its addresses, IPv4 first.
-  write_for_all(draft / "host.conf", "multi on\n");
-  write_for_all(draft / "gai.conf", "precedence ::ffff:0:0/96 100\n");
   for (const fs::directory_entry& entry : fs::directory_iterator{"/etc"}) {
     // Without that file, gethostid(3) goes by the station's address.
     if (const fs::path copy = draft / entry.path().filename();
@@ -212,7 +209,13 @@ void mount_station_files(const Station& station, const fs::path& start) {
                  [] { return read_file(fs::path{kStationsFolder} / "hosts"); });
   cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", number),
                  [&] { return resolver_file(station.name_servers); });
+  // A name stands for both of its addresses, IPv4 first.
+  cover_with_own("/etc/host.conf", fmt::format("host.conf-{}", number), [] { return "multi on\n"; });
+  cover_with_own("/etc/gai.conf", fmt::format("gai.conf-{}", number),
+                 [] { return "precedence ::ffff:0:0/96 100\n"; });
   mount_own_identity(station, number);
+  // Programs that are made for containers print there. Init's own streams are the host's.
+  bind_tree("/proc/self/fd", "/proc/1/fd");
   const FileDescriptor own_memory = hold_own_memory(station.host_name),
                        needed_memory = hold_place(kNeededMemory);
   mount_own_sys();

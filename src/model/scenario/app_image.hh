@@ -17,7 +17,7 @@ struct AppImage {
   std::vector<std::string> environment;               // The application's `env`, as KEY=VALUE.
 };
 
-// Takes an AppImage::path. Throws InputError.
-using DigestOfImage = std::function<std::string(const std::string& path)>;
+// Throws InputError.
+using DigestOfImage = std::function<std::string(const AppImage& image)>;
 
 }  // namespace skein

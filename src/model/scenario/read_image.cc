@@ -14,20 +14,20 @@ bool is_digest(std::string_view text) {
 }
 
 // The resolved scenario gets the digest, so every host and every later run is held to it.
-std::string read_digest(Section& section, const std::string& path, const DigestOfImage& digest_of) {
+std::string read_digest(Section& section, const AppImage& image, const DigestOfImage& digest_of) {
   std::string given = section.has("image_digest") ? section.text("image_digest") : "";
   if (section.has("image_digest") && !is_digest(given))
     section.refuse("image_digest", "write sha256: and 64 hexadecimal digits");
   if (!digest_of) return given;
   std::string found;
   try {
-    found = digest_of(path);
+    found = digest_of(image);
   } catch (const InputError& error) {
     section.refuse("image", error.what());
   }
   if (!given.empty() && given != found) {
-    section.refuse("image_digest",
-                   fmt::format("{} is now {}; bring the other image back, or remove this key", path, found));
+    section.refuse("image_digest", fmt::format("{} is now {}; bring the other image back, or remove this key",
+                                               image.path, found));
   }
   section.resolve("image_digest", toml_string(found));
   return found;
@@ -47,10 +47,10 @@ std::shared_ptr<AppImage> read_image(Section& section, const DigestOfImage& dige
   if (!image->uses_entry_point)
     section.forbid({"args"}, "these go to the entry point, which `command` replaces; give one of the two");
   if (section.has("args")) {
-    for (const std::string& word : image->arguments.emplace(section.texts("args")))
+    for (const std::string& word : image->arguments.emplace(section.texts("args", /*may_be_none=*/true)))
       if (word.find('\0') != std::string::npos) section.refuse("args", "text cannot hold \\u0000; remove it");
   }
-  image->digest = read_digest(section, image->path, digest_of);
+  image->digest = read_digest(section, *image, digest_of);
   return image;
 }
 

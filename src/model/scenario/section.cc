@@ -173,11 +173,12 @@ std::string Section::text(std::string_view key, std::optional<std::string_view> 
   return *value;
 }
 
-std::vector<std::string> Section::texts(std::string_view key) {
+std::vector<std::string> Section::texts(std::string_view key, bool may_be_none) {
   const toml::array* list = required(key, "a name or a list of names").as_array();
   if (list == nullptr) return {text(key)};
-  if (!list->is_homogeneous(toml::node_type::string))
-    refuse(key, "this list needs one or more names, in quotes");
+  if (!list->is_homogeneous(toml::node_type::string) && !(may_be_none && list->empty()))
+    refuse(key,
+           may_be_none ? "write each of these in quotes" : "this list needs one or more names, in quotes");
   std::vector<std::string> values, written;
   for (const toml::node& node : *list) {
     values.push_back(node.as_string()->get());

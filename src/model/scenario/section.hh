@@ -62,7 +62,7 @@ class Section {
 
   std::string text(std::string_view key, std::optional<std::string_view> fallback = {});
   // One string, or a list of at least one.
-  std::vector<std::string> texts(std::string_view key);
+  std::vector<std::string> texts(std::string_view key, bool may_be_none = false);
   // The position in `words`. The first is the default.
   size_t choice(std::string_view key, const Words& words);
   bool flag(std::string_view key, bool fallback);

@@ -27,7 +27,7 @@ const toml::node& named(const toml::table& variables, std::string_view name, con
 }
 
 // Returns a number or a flag to put in the text's place, if the text is only the name of one.
-const toml::node* expand_text(const toml::table& variables, toml::value<std::string>& text,
+const toml::node* expand_text(const toml::table& variables, toml::value<std::string>& text, bool stays_text,
                               UsesOfVariables& uses) {
   std::string expanded;
   std::string_view rest = text.get();
@@ -36,7 +36,7 @@ const toml::node* expand_text(const toml::table& variables, toml::value<std::str
     const std::string name{rest.substr(open + 2, close - open - 2)};
     const toml::node& value = named(variables, name, text);
     uses[name].settings.push_back(&text);
-    if (!value.is_string() && close - open + 1 == text.get().size()) return &value;
+    if (!stays_text && !value.is_string() && close - open + 1 == text.get().size()) return &value;
     expanded.append(rest.substr(0, open)).append(variable_text(value));
     if (expanded.size() > kLongestText)
       throw InputError(fmt::format("{}: with its variables this is too long; shorten it", origin_of(text)));
@@ -46,12 +46,22 @@ const toml::node* expand_text(const toml::table& variables, toml::value<std::str
   return nullptr;
 }
 
-using Commands = std::set<const toml::node*>;
+struct Commands {
+  std::set<const toml::node*> for_shells;  // Which expand them.
+  std::set<const toml::node*> arguments;   // A number there is text.
+};
 
 Commands commands_in(const toml::table& scenario) {
-  Commands commands{scenario["routing"]["controller"].node()};
-  if (const toml::array* apps = scenario["apps"].as_array())
-    for (const toml::node& app : *apps) commands.insert(toml::node_view{app}["command"].node());
+  Commands commands{{scenario["routing"]["controller"].node()}};
+  const toml::array* const apps = scenario["apps"].as_array();
+  if (apps == nullptr) return commands;
+  for (const toml::node& entry : *apps) {
+    const toml::node_view app{entry};
+    commands.for_shells.insert(app["command"].node());
+    commands.arguments.insert({app["args"].node(), app["user"].node()});
+    if (const toml::array* const words = app["args"].as_array())
+      for (const toml::node& word : *words) commands.arguments.insert(&word);
+  }
   return commands;
 }
 
@@ -63,8 +73,9 @@ const toml::node* expand(const toml::table& variables, const Commands& commands,
     const toml::node*& setting = std::ranges::find_if(uses, is_last_use)->second.settings.back();
     setting = &put(std::move(*copy_of_value(value).get("value")));
   };
-  if (commands.contains(&node)) return nullptr;
-  if (auto* text = node.as_string()) return expand_text(variables, *text, uses);
+  if (commands.for_shells.contains(&node)) return nullptr;
+  if (auto* text = node.as_string())
+    return expand_text(variables, *text, commands.arguments.contains(&node), uses);
   if (toml::array* list = node.as_array()) {
     for (auto entry = list->begin(); entry != list->end(); ++entry)
       if (const toml::node* value = expand(variables, commands, *entry, uses))

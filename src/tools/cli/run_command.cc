@@ -44,7 +44,8 @@ class RunCommand final : public Command {
     if (!given_.options.offline) given_.scenario.overrides.congestion_control = default_congestion_control();
     given_.scenario.overrides.has_real_packets = !given_.options.offline || !given_.packets.empty();
     if (!given_.options.offline)
-      given_.scenario.overrides.digest_of_image = digests_of_images(given_.scenario.file);
+      given_.scenario.overrides.digest_of_image =
+          digests_of_images(given_.scenario.file, /*tries_them=*/false);
     LoadedScenario loaded = given_.scenario.load_and_warn();
     given_.leave_only_the_check(loaded);
     auto& [scenario, bundle] = loaded;
