@@ -21,12 +21,20 @@ std::vector<int> numbers_in(const std::string& folder) {
   return numbers;
 }
 
-uint64_t number_in_status(pid_t process, std::string_view label, int base = 10) {
+std::string in_status(pid_t process, std::string_view label) {
   std::ifstream status{fmt::format("/proc/{}/status", process)};
   for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(label)) return std::stoull(line.substr(label.size()), nullptr, base);
+    if (line.starts_with(label)) return line.substr(label.size());
   }
-  return 0;
+  return "";
+}
+
+uint64_t number_in_status(pid_t process, std::string_view label, int base = 10) {
+  return std::strtoull(in_status(process, label).c_str(), nullptr, base);
+}
+
+bool has_signal(pid_t process, std::string_view label, int number) {
+  return (number_in_status(process, label, 16) >> (number - 1) & 1) != 0;
 }
 
 }  // namespace
@@ -36,6 +44,8 @@ std::vector<pid_t> other_process_ids() {
   std::erase(ids, 1);
   return ids;
 }
+
+std::vector<pid_t> threads_of(pid_t process) { return numbers_in(fmt::format("/proc/{}/task", process)); }
 
 std::vector<int> descriptors_of(pid_t process) { return numbers_in(fmt::format("/proc/{}/fd", process)); }
 
@@ -47,8 +57,10 @@ std::string pipe_at(pid_t process, int descriptor) {
 
 pid_t parent_of(pid_t process) { return static_cast<pid_t>(number_in_status(process, "PPid:")); }
 
-bool ignores_signal(pid_t process, int number) {
-  return (number_in_status(process, "SigIgn:", 16) >> (number - 1) & 1) != 0;
-}
+bool ignores_signal(pid_t process, int number) { return has_signal(process, "SigIgn:", number); }
+
+bool blocks_signal(pid_t thread, int number) { return has_signal(thread, "SigBlk:", number); }
+
+char state_of(pid_t thread) { return in_status(thread, "State:\t")[0]; }
 
 }  // namespace skein

@@ -15,6 +15,7 @@
 #include "apps/sandbox/blocking_output.hh"
 #include "apps/sandbox/image_user.hh"
 #include "apps/sandbox/launch.hh"
+#include "apps/sandbox/one_interrupt.hh"
 #include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/processes.hh"
 #include "apps/sandbox/side_by_side.hh"
@@ -198,6 +199,10 @@ class Supervisor {
     int status = 0;
     pid_t process = 0;
     while ((process = waitpid(-1, &status, WNOHANG)) > 0) {
+      if (WIFSTOPPED(status)) {
+        let_go(process, status);
+        continue;
+      }
       const auto ended = children_.extract(process);
       if (ended) report_end(ended.mapped(), WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
     }

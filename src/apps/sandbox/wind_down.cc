@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "apps/sandbox/named_pipes.hh"
+#include "apps/sandbox/one_interrupt.hh"
 #include "apps/sandbox/processes.hh"
 #include "base/errors.hh"
 
@@ -20,6 +21,8 @@ namespace {
 constexpr std::chrono::milliseconds kLookInterval{50};
 // For a reader whose writer had to be killed.
 constexpr std::chrono::milliseconds kTimeToFlush{500};
+// Below a parent that never sleeps.
+constexpr Nanos kLongestHold = std::chrono::seconds{1};
 constexpr std::chrono::seconds kLeastGraceOfCables{2};
 
 struct Process {
@@ -106,11 +109,18 @@ void signal_all_but_readers(const std::vector<Process>& processes, int number) {
 
 WindDown::WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages,
                    std::set<uint64_t> cables)
-    : hosts_pipes_(std::move(hosts_pipes)), lineages_(lineages), cables_(std::move(cables)) {
+    : longest_hold_(std::min(kLongestHold, grace / 8)),
+      hosts_pipes_(std::move(hosts_pipes)),
+      lineages_(lineages),
+      cables_(std::move(cables)) {
   ensure(getpid() == 1, "the sandbox has its own PID namespace");
   const std::vector<Process> processes = other_processes(hosts_pipes_, true);
   const Plumbing plumbing = plumbing_of(processes);
-  signal_all_but_readers(processes, SIGINT);
+  std::set<pid_t> targets;
+  for (const Process& process : processes) {
+    if (!process.is_reader()) targets.insert(process.id);
+  }
+  interrupt_once(targets, longest_hold_, [&] { signal_all_but_readers(processes, SIGINT); });
   kill_time_ = Clock::now() + grace;
   cables_kill_time_ = Clock::now() + kLeastGraceOfCables;
   half_time_ = kill_time_ - grace / 2;
@@ -135,19 +145,24 @@ void WindDown::advance() {
 }
 
 void WindDown::interrupt_starved_readers() {
-  for (const Process& process : other_processes(hosts_pipes_, has_named_pipes_)) {
+  const std::vector<Process> processes = other_processes(hosts_pipes_, has_named_pipes_);
+  const Clock::time_point now = Clock::now();
+  std::set<pid_t> starved;
+  for (const Process& process : processes) {
     const auto reader = readers_.find(process.id);
     if (reader == readers_.end()) continue;
-    const Clock::time_point now = Clock::now();
     if (process.is_fed_by_name) {
       reader->second = Clock::time_point::max();  // An earlier look may have missed its writer.
     } else if (!process.is_fed) {
       reader->second = std::min(reader->second, now + (kill_time_ - now) / 2);
     }
     if (now < reader->second) continue;
-    kill(process.id, SIGINT);
+    starved.insert(process.id);
     readers_.erase(reader);
   }
+  interrupt_once(starved, longest_hold_, [&] {
+    for (const pid_t reader : starved) kill(reader, SIGINT);
+  });
 }
 
 // A writer that is itself a reader is left to pass on what it holds.

@@ -40,6 +40,7 @@ class WindDown {
   void end_deaf_writers();
   void kill_processes(bool readers_too);
 
+  const Nanos longest_hold_;
   const std::set<std::string> hosts_pipes_;
   const Lineages& lineages_;
   const std::set<uint64_t> cables_;
