@@ -74,6 +74,32 @@ def test_each_link_has_the_options_of_the_routes_by_it(skein):
     finish(skein, run)
 
 
+@pytest.mark.parametrize(
+    "basis, by, end",
+    [
+        ("nexthop add id 1 via 10.255.255.254 dev x", "nhid 1", "nexthop delete id 1"),
+        (
+            "link add spare up type bridge",
+            "nexthop via 10.255.255.254 dev x nexthop dev spare",
+            "link del spare",
+        ),
+    ],
+    ids=["nexthop", "interface"],
+)
+def test_a_route_that_ends_with_no_news_loses_its_options(skein, basis, by, end):
+    run = start_with_listener(skein, {"links": LINKS})
+    shell(skein, "a", f"ip {basis}; ip route add 10.0.0.2 initcwnd 40 {by}")
+
+    def has_copy():
+        return "initcwnd" in shell(skein, "a", "ip route show table all | grep -v 'scope host' | grep table")
+
+    wait_until(has_copy, "the route's copy")
+    shell(skein, "a", f"ip {end}")
+    wait_until(lambda: not has_copy(), "the copy's end", timeout=20)
+    assert windows(skein, "a") == [10, 10]
+    finish(skein, run)
+
+
 def is_init(pid):
     """Whether it is the first process of the endpoints' sandbox, which copies their routes."""
     with contextlib.suppress(OSError):

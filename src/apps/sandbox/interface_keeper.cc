@@ -149,7 +149,8 @@ class RouteKeeper {
 
   void operator()() {
     const auto hear = [this](nlmsghdr* message, uint32_t namespace_id) {
-      if (static_cast<const rtmsg*>(nlmsg_data(message))->rtm_table == RT_TABLE_MAIN)
+      const bool is_of_route = message->nlmsg_type == RTM_NEWROUTE || message->nlmsg_type == RTM_DELROUTE;
+      if (!is_of_route || static_cast<const rtmsg*>(nlmsg_data(message))->rtm_table == RT_TABLE_MAIN)
         changed_.insert(namespace_id);
     };
     pass_over_openings();
@@ -187,7 +188,10 @@ class RouteKeeper {
   }
 
   std::multimap<uint32_t, const Station*> links_;  // By their namespace's id.
-  FileDescriptor stale_routes_, news_ = listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE);
+  FileDescriptor stale_routes_;
+  // There is no news of the IPv4 routes that end with an interface, an address or a next hop.
+  FileDescriptor news_ = listen_to_stations(RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_LINK |
+                                            RTMGRP_IPV4_IFADDR | 1U << (RTNLGRP_NEXTHOP - 1));
   TcpOpenings openings_;
   std::set<uint32_t> changed_, told_;  // Namespaces, and stations.
 };

@@ -7,6 +7,7 @@
 #include <map>
 #include <stdexcept>
 
+#include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/source_routes.hh"
 #include "base/file_descriptor.hh"
@@ -64,6 +65,9 @@ std::string_view options_of(std::string_view copy) {
 bool copy_routes_to_link(int interface, uint32_t table) {
   constexpr std::string_view kAttempt = "list an endpoint's routes";
   const FileDescriptor kernel{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
+  // News can come before the routes that it ends have gone. This waits for the kernel's lock, and a list may
+  // not.
+  report_on_interface(kernel.get(), interface);
   const auto routes = raw_netlink::list_through(kernel.get(), RTM_GETROUTE, bytes_of(rtmsg{}));
   if (!routes) throw std::runtime_error(std::string{kAttempt});
   Copies wanted, present;
