@@ -125,6 +125,15 @@ def mptcp_script():
     """
 
 
+def steering_script():
+    apps = [{"name": "cores", "on": "london", "command": "cat /sys/class/net/eth0/queues/rx-0/rps_cpus"}]
+    settings = scenario(duration="60 s", end_with="cores", terminal={"down_rate": "1 Gbit/s"}, apps=apps)
+    return f"""
+        echo {shlex.quote(to_toml(settings))} >scenario.toml
+        skein run scenario.toml --cores 0-1 --out result
+    """
+
+
 @pytest.fixture(scope="module")
 def guest(tmp_path_factory):
     """What each script left, after one boot for all of them."""
@@ -134,6 +143,7 @@ def guest(tmp_path_factory):
         "tcpdump": tcpdump_script(),
         "sweep": sweep_script(),
         "mptcp": mptcp_script(),
+        "root_steering": steering_script(),
     }
     run_as_ordinary_user(scripts, folder, ["/etc/apparmor.d/usr.bin.tcpdump"])
     return folder
@@ -166,3 +176,8 @@ def test_an_ordinary_user_has_mptcp_nat_and_attach(guest):
     assert "seen joined joined 10.0.0.1 fd00::1" in log, log
     by_lte = [row for row in Result(guest / "mptcp/result").packets if row["from"] == "a.lte"]
     assert {row["dst_port"] for row in by_lte} & {row["src_port"] for row in by_lte} >= {link_probe.PORT}
+
+
+def test_root_has_its_endpoints_steered(guest):
+    log = (guest / "root_steering/log").read_text()
+    assert int(Result(guest / "root_steering/result").app_output("cores"), 16) == 1 << 2, log

@@ -39,7 +39,8 @@ SocketPair make_socket_pair(int type = SOCK_STREAM);
 //   init: {error}, or {} with one file each: the stations' folder, any layers, and what lends them
 //         {interface, congestion_control} with its StationSockets, for each station,
 //           and if it has devices, {} with its counts, and {interface} with each device's sockets
-//         {} with one file each: the hub's counters, its news of interfaces, packet sockets
+//         {reports_drops} with the hub's counters
+//         {} with one file each: the hub's news of interfaces, packet sockets
 //         {has_notifier} with the socket for ProcessEnds
 //   host: {launch, process, open_files} with in, out, err and any gate
 //         {signal, process}

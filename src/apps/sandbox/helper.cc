@@ -20,6 +20,7 @@
 #include "apps/sandbox/sandbox.hh"
 #include "apps/sandbox/scratch.hh"
 #include "apps/sandbox/stations.hh"
+#include "apps/sandbox/steering.hh"
 #include "apps/sandbox/supervisor.hh"
 
 namespace skein {
@@ -83,7 +84,7 @@ std::vector<Station> set_up_network(const SandboxSpec& spec, Channel& channel, C
     if (made.rank == 0) to_helper.send({}, {made.network.get()});
   });
   // These come last, since the kernel shows each new veth to every packet socket of the hub.
-  hand_over(open_interface_counts());
+  channel.send({{"reports_drops", kernel_reports_veth_drops()}}, {open_interface_counts().get()});
   hand_over(listen_for_link_changes());
   for (unsigned made = 0; made < spec.receiving_sockets + spec.sending_sockets; ++made) {
     const FileDescriptor packets{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket"};

@@ -113,7 +113,9 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     congestion_controls_.insert(control);
     if (asked.is_stand_in) stand_in_control_ = control;
   }
-  hub_counters_ = receive_file(*channel_);
+  Channel::Message hub = receive_step(*channel_);
+  hub_counters_ = std::move(hub.files.at(0));
+  reports_drops_ = hub.body.at("reports_drops").get<bool>();
   interface_news_.emplace(receive_file(*channel_));
   while (receiving_sockets_.size() < spec.receiving_sockets)
     receiving_sockets_.push_back(receive_file(*channel_));

@@ -115,6 +115,8 @@ class Sandbox {
   uint64_t interfaces_version() const noexcept { return interface_news_->version(); }
   // Whether stations take packets in on cores of their own, and so some time after they are sent.
   bool is_steered() const { return is_steered_; }
+  // Whether a send fails if its veth drops it.
+  bool reports_drops() const { return reports_drops_; }
   // How many frames a steered station's core has taken in since the last call.
   uint32_t frames_taken(uint32_t station) const noexcept;
   // Every one that some station starts with.
@@ -165,7 +167,7 @@ class Sandbox {
   std::shared_ptr<Channel> channel_;
   std::shared_ptr<ProcessEnds> ends_;
   pid_t helper_ = 0;
-  bool is_steered_ = false, has_notifier_ = false;
+  bool is_steered_ = false, reports_drops_ = false, has_notifier_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;

@@ -141,11 +141,16 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   Station station{spec, number, own_network(), own_ipc()};
   set_station_options();
   station.congestion_control = choose_congestion_control(spec.host_name, spec.congestion_control);
-  station.is_steered = !spec.receiving_core.empty() && steer_new_interfaces(spec.receiving_core.front());
-  in_hub.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
-                  kFirstHubInterface + static_cast<int>(station.number), spec.interface_name.c_str(),
-                  station.network.get(), spec.mtu, hardware_address_of(spec));
-  if (station.is_steered) stop_steering_new_interfaces();
+  const auto add_veth = [&] {
+    in_hub.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
+                    kFirstHubInterface + static_cast<int>(station.number), spec.interface_name.c_str(),
+                    station.network.get(), spec.mtu, hardware_address_of(spec));
+  };
+  if (spec.receiving_core.empty() || !kernel_reports_veth_drops()) {
+    add_veth();
+  } else {
+    station.is_steered = add_steered(spec.interface_name, spec.receiving_core.front(), add_veth);
+  }
   station.interface = static_cast<int>(if_nametoindex(spec.interface_name.c_str()));
   if (spec.has_siblings) add_source_rules(spec, (owner != nullptr ? *owner : station).endpoint);
   if (spec.has_siblings && owner == nullptr) station.mtu_listeners = listen_for_path_mtus();

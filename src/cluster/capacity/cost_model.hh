@@ -35,6 +35,7 @@ struct HostRoom {
   unsigned workers = 0;  // From --workers.
   bool offline = false;
   bool has_network = false;  // Some host of the run is on another machine.
+  bool may_steer = true;
   double hop_ns = kUsualHopNs;
   bool is_measured = false;
   double memory_bytes = 0;

@@ -6,9 +6,9 @@
 namespace skein {
 namespace {
 
-// For each packet, on a Zen 5 guest: see journal/a-real-packets-way.md. The second is iperf3's time, with
+// For each packet, on a Zen 5 guest: see journal/a-flow-and-its-neighbours.md. The second is iperf3's time, with
 // both network stacks. The third is the sum of both where endpoints cannot be steered.
-constexpr double kForwardingS = 10e-6, kApplicationS = 10e-6, kUndividedS = 30e-6;
+constexpr double kForwardingS = 13e-6, kApplicationS = 10e-6, kUndividedS = 30e-6;
 constexpr double kAcknowledgementsPerSegment = 0.4;
 constexpr double kMostBusy = most_busy(1);
 
@@ -16,7 +16,7 @@ constexpr double kMostBusy = most_busy(1);
 double most_packets_per_s(const HostRoom& room, const HostNeeds& needs) {
   const bool is_divided = room.is_pinned ? room.other_cores > 0 && room.cores > needs.plan.builders
                                          : room.hosts_on_machine == 1 && room.cores >= kCoresWorthDividing;
-  if (!is_divided) return (kMostBusy * room.cores - needs.work_cores) / kUndividedS;
+  if (!is_divided || !room.may_steer) return (kMostBusy * room.cores - needs.work_cores) / kUndividedS;
   const unsigned threads =
       room.is_pinned ? room.cores - needs.plan.builders : std::max(room.cores / 2, needs.plan.threads());
   const unsigned others = room.is_pinned ? room.other_cores : room.cores - std::min(threads, room.cores);

@@ -3,7 +3,6 @@
 #include <mutex>
 
 #include "apps/sandbox/lan.hh"
-#include "apps/sandbox/steering.hh"
 
 namespace skein {
 namespace {
@@ -34,7 +33,6 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready, RunTime now) {
 Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox)
     : setup_(setup),
       share_(share),
-      hears_of_drops_(kernel_reports_veth_drops()),
       posted_(setup.pool),
       timers_(share.size_among(setup.stations.size())),
       lan_rows_(setup.accounts) {
@@ -173,7 +171,8 @@ Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now
     interfaces_version_ = setup_.sandbox.interfaces_version();
     next_news_ = now + kLookEvery;
   }
-  if (!hears_of_drops_ || destination.asked_in != interfaces_version_ || refusal() != Detail::kNone) {
+  if (!setup_.sandbox.reports_drops() || destination.asked_in != interfaces_version_ ||
+      refusal() != Detail::kNone) {
     destination.interface = setup_.sandbox.interface_of(share_.station_at(place));
     destination.asked_in = interfaces_version_;
   }

@@ -95,7 +95,6 @@ class Transmitter final : public Task {
 
   const Setup setup_;
   const StationShare share_;
-  const bool hears_of_drops_;  // The kernel says when it drops a send.
   RealQueue posted_;
   BriefMutex answers_mutex_;
   std::vector<std::pair<NodeId, std::string>> answers_;  // Each with its endpoint.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "apps/sandbox/steering.hh"
 #include "tools/client/private_cluster.hh"
 
 namespace skein {
@@ -61,6 +62,7 @@ std::vector<HostRoom> rooms_of_chosen(const ChosenHosts& chosen, const RunOption
                      .workers = options.workers,
                      .offline = options.offline,
                      .has_network = has_network,
+                     .may_steer = !host.is_loopback() || may_steer(),
                      .hop_ns = hardware.hop_ns > 0 ? hardware.hop_ns : kUsualHopNs,
                      .is_measured = hardware.hop_ns > 0,
                      .memory_bytes = hardware.memory_bytes / neighbours,

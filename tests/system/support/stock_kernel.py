@@ -45,7 +45,8 @@ exec /busybox switch_root . /busybox sh -c '
   for name in $(ls /scripts); do
     mkdir -m 1777 /home /tmp
     cd /home
-    /usr/bin/setpriv --reuid {USER} --regid {USER} --clear-groups bash /scripts/$name >log 2>&1
+    case $name in root_*) user=0;; *) user={USER};; esac
+    /usr/bin/setpriv --reuid $user --regid $user --clear-groups bash /scripts/$name >log 2>&1
     cp -r log result /work/$name/
     sync
     cd /
@@ -102,7 +103,7 @@ def _copy_modules(modules, root):
 
 
 def run_as_ordinary_user(scripts, folder, apparmor_profiles):
-    """Runs named bash scripts in one boot, each with a new /home and /tmp.
+    """Runs named bash scripts in one boot, each with a new /home and /tmp. Root runs those named root_*.
 
     A script's output becomes folder/NAME/log, and its ./result becomes folder/NAME/result.
     """

@@ -49,8 +49,8 @@ TEST_F(SandboxTest, ACommandSeesItsOwnStation) {
 }
 
 TEST_F(SandboxTest, AStationReceivesOnTheCoreThatItIsGiven) {
-  if (!reports_veth_drops(read_file("/proc/sys/kernel/osrelease").c_str()))
-    GTEST_SKIP() << "packets are not steered on this kernel";
+  if (!may_steer() || strverscmp(read_file("/proc/sys/kernel/osrelease").c_str(), "6.6") < 0)
+    GTEST_SKIP() << "this kernel may not report drops";
   const unsigned core = allowed_cores().back();
   sandbox_ = std::make_unique<Sandbox>(SandboxSpec{.stations = {{"alpha", "10.0.0.1", "fd00::1", {core}}}});
   const std::string script = "grep -x '[0,]*" + mask_of(core) + "' /sys/class/net/eth0/queues/rx-0/rps_cpus";
@@ -67,13 +67,6 @@ TEST_F(SandboxTest, AChangeToAnInterfaceIsNewsAsSoonAsItIsMade) {
     ASSERT_EQ(shell(fmt::format("PATH=$PATH:/usr/sbin:/sbin; {}", change), 1).wait().status, 0) << output();
     EXPECT_NE(sandbox_->interfaces_version(), before) << change;
   }
-}
-
-TEST(Steering, IsOnlyForKernelsThatReportAFullQueue) {
-  for (const char* release : {"5.15.0-91-generic", "6.1.0-37-amd64", "6.5.13"})
-    EXPECT_FALSE(reports_veth_drops(release)) << release;
-  for (const char* release : {"6.6.0", "6.12.32+bpo-amd64", "10.0.1"})
-    EXPECT_TRUE(reports_veth_drops(release)) << release;
 }
 
 TEST(Steering, AMaskHasAGroupForEach32Cores) {

@@ -91,8 +91,10 @@ TEST(Fit, TheFrontsHostHasNoSatellitesFromFourMachinesOn) {
 }
 
 TEST(Fit, CountsADownloadForEachTerminalAndSaysHowManyFit) {
-  const auto checked = [](unsigned terminals, unsigned cores, unsigned other_cores, double scale = 1) {
+  const auto checked = [](unsigned terminals, unsigned cores, unsigned other_cores, double scale = 1,
+                          bool may_steer = true) {
     HostRoom room = room_with(cores);
+    room.may_steer = may_steer;
     room.other_cores = other_cores;
     const std::string endpoints = fmt::format(
         R"(endpoints=[{{name="s",gateway="g"}},{{name="u",count={},lat=40,lon=1,down_rate="120 Mbit/s"}}])",
@@ -109,6 +111,7 @@ TEST(Fit, CountsADownloadForEachTerminalAndSaysHowManyFit) {
   EXPECT_GT(most(8, 8), most(4, 4));
   EXPECT_LT(most(8, 1), most(8, 8));
   EXPECT_LT(most(8, 0), most(8, 8));
+  EXPECT_EQ(most(8, 8, 1.0, false), most(8, 0));
   EXPECT_LT(most(4, 8, 100.0), most(4, 8));
   EXPECT_TRUE(preview_json(preview_of({}), 1)["real"].is_null());
 }

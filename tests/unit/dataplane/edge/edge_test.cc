@@ -182,7 +182,8 @@ class EdgeTest : public testing::Test, public EnginePort {
   bool steer() {
     edge_cores_ = {allowed_cores().front()};
     app_cores_ = {allowed_cores().back()};
-    return kernel_reports_veth_drops() && edge_cores_ != app_cores_;
+    return edge_cores_ != app_cores_ &&
+           Sandbox{{.stations = {{"a", "10.0.0.1", "fd00::1", app_cores_}}}}.is_steered();
   }
   // Every packet goes straight to its endpoint, and time passes in strides that leave backlogs.
   void send_a_file(std::string_view address) {
@@ -379,9 +380,7 @@ class ShapedEdgeTest : public EdgeTest {
  protected:
   void SetUp() override {
     EdgeTest::SetUp();
-    if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
-    edge_cores_ = {allowed_cores().front()};
-    app_cores_ = {allowed_cores().back()};
+    if (!steer()) GTEST_SKIP() << "packets are not steered";
     start("for _ in 1 2; do head -c 1000 /dev/zero >/dev/udp/b/9; done");
     if (start_on_b("tc qdisc add dev lo root tbf rate 80bit burst 1500 limit 9000 && tc qdisc add dev eth0 "
                    "ingress && "
