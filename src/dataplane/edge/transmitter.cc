@@ -282,7 +282,8 @@ void Transmitter::refresh(size_t place) {
 }
 
 void Transmitter::abandon() {
-  lan_rows_.end(setup_.clock.now());
+  // The edge's destructor comes here again, when the clock may have gone.
+  if (lan_rows_.due() != kNever) lan_rows_.end(setup_.clock.now());
   while (timers_.first().time != kNever) {
     const size_t place = timers_.first().place;
     std::deque<RealHandle>& all = destinations_[place].queue.ready(kNever, SIZE_MAX);
