@@ -24,7 +24,7 @@ def test_every_shell_is_on_its_endpoint_when_the_run_begins(skein):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root's applications may look into init")
 def test_an_application_that_ends_leaves_its_mounts_for_later(skein):
-    look = "until [ -s space ] && ls -l /proc/1/fd | grep -Ff space; do sleep 0.05; done; touch done"
+    look = "until [ -s space ] && ls -l /proc/1/task/1/fd | grep -Ff space; do sleep 0.05; done; touch done"
     apps = [
         {"on": "london", "command": "readlink /proc/self/ns/mnt >space"},
         {"name": "look", "on": "london", "command": look},

@@ -14,7 +14,7 @@ from support.program import DEGRADED, FINISHED, REPOSITORY, Skein
 from support.trial import Trial
 
 # One worker makes the runs once.
-pytestmark = pytest.mark.xdist_group("planted")
+pytestmark = [pytest.mark.faults, pytest.mark.xdist_group("planted")]
 
 
 @pytest.fixture(scope="module")
