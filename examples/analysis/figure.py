@@ -29,7 +29,7 @@ def load(result: Path, sender: str, receiver: str) -> tuple[pd.DataFrame, pd.Ser
     packets = read_table(result / "packets.csv")
     flow = packets[(packets["from"] == sender) & (packets["to"] == receiver)].copy()
     flow["sent_s"] = flow["sent_ns"] / 1e9
-    flow["delay_ms"] = (flow["released_ns"] - flow["sent_ns"]) / 1e6
+    flow["delay_ms"] = (flow["released_ns"] - flow["sent_ns"] + flow["lag_ns"].fillna(0)) / 1e6
 
     handovers = read_table(result / "handovers.csv")
     times = handovers.loc[handovers["endpoint"].isin([sender, receiver]), "time_ns"] / 1e9

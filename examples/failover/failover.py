@@ -103,7 +103,7 @@ def draw(result: skein.Result, path: Path) -> None:
     for axes, (name, title) in zip(figure.axes, CALLERS.items()):
         for link, colour in (("dish", "#0072b2"), ("lte", "#d55e00")):
             frames = speech[speech.to == f"{name}.{link}"]
-            delay_ms = (frames.released_ns - frames.sent_ns) / 1e6
+            delay_ms = (frames.released_ns - frames.sent_ns + frames.lag_ns) / 1e6
             axes.plot(frames.released_ns / 1e9, delay_ms, ".", markersize=3, color=colour, label=link)
         sky = links[links.endpoint == f"{name}.dish"]
         axes.fill_between(

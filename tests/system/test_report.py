@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import runpy
 import subprocess
 import sys
 import time
@@ -249,6 +250,15 @@ def test_tshark_reads_each_capture_as_packets_csv_has_it(skein):
         received = [row["released_ns"] for row in pings if row["to"] == name and row["fate"] == "delivered"]
         assert len(sent) > 50
         assert [result.run_time(int(stamp.replace(".", ""))) for stamp in stamps] == sorted(sent + received)
+
+
+def test_the_pandas_example_counts_a_packets_lag(tmp_path):
+    (tmp_path / "packets.csv").write_text(
+        "from,to,sent_ns,released_ns,lag_ns\na,b,5000000,25000000,3000000\n"
+    )
+    (tmp_path / "handovers.csv").write_text("time_ns,endpoint\n0,a\n")
+    flow, _ = runpy.run_path(str(REPOSITORY / "examples/analysis/figure.py"))["load"](tmp_path, "a", "b")
+    assert list(flow["delay_ms"]) == [23]
 
 
 def test_the_pandas_example_draws_a_figure(skein, tmp_path):
