@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "base/csv.hh"
@@ -15,6 +16,8 @@ namespace {
 struct Cities {
   std::unordered_map<std::string, LatLon> by_spelling;
   std::vector<std::string> names;
+  std::unordered_map<std::string, std::vector<std::string>>
+      with_countries;  // By the spelling of a bare name.
 };
 
 Cities read_cities() {
@@ -28,6 +31,9 @@ Cities read_cities() {
     cities.names.emplace_back(row.text(kAsciiName));
     for (const std::string_view name : {row.text(kName), row.text(kAsciiName)}) {
       cities.by_spelling.emplace(caseless(name), place);
+      std::vector<std::string>& whole_names = cities.with_countries[caseless(name)];
+      const std::string whole = excerpt(fmt::format("{}, {}", row.text(kAsciiName), row.text(kCountry)));
+      if (std::ranges::count(whole_names, whole) == 0) whole_names.push_back(whole);
       for (const std::string_view country : {row.text(kCountry), row.text(kCountryCode)}) {
         cities.by_spelling.emplace(caseless(fmt::format("{}, {}", name, country)), place);
       }
@@ -66,8 +72,12 @@ const std::vector<std::string>& city_names() { return all_cities().names; }
 LatLon find_city(std::string_view name) {
   if (const std::optional<LatLon> place = place_of_city(name)) return *place;
   const std::vector<std::string_view> names{city_names().begin(), city_names().end()};
+  // The bare name may be another country's city.
+  const auto known = all_cities().with_countries.find(caseless(trimmed(name.substr(0, name.rfind(',')))));
   throw InputError(fmt::format("no city is called {}; give lat and lon instead, or {}", excerpt(name),
-                               suggest(name, names)));
+                               known == all_cities().with_countries.end()
+                                   ? suggest(name, names)
+                                   : fmt::format("write {}", fmt::join(known->second, " or "))));
 }
 
 }  // namespace skein

@@ -152,5 +152,11 @@ TEST(Presets, CitiesAreFoundByNameAndCountry) {
   EXPECT_EQ(find_city("São Paulo").lon_deg, find_city("sao paulo").lon_deg);
 }
 
+TEST(Presets, ACityInAnUnknownCountryIsRefusedWithItsCountries) {
+  EXPECT_THAT([] { find_city("Portland, United States"); },
+              testing::ThrowsMessage<InputError>(testing::EndsWith(
+                  R"(write "Portland, United States of America" or "Portland, Australia")")));
+}
+
 }  // namespace
 }  // namespace skein
