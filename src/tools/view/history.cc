@@ -129,6 +129,7 @@ void LiveHistory::add_flow(const FlowRow& row) {
     return;
   }
   Pair& pair = pairs_[{row.from, row.to}];
+  if (const auto quiet = quiet_totals_.extract({row.from, row.to})) pair.total = quiet.mapped();
   pair.uncounted[row.time] += row.sums;
   pair.rows[row.time] += row.sums;
 }
@@ -167,6 +168,7 @@ void LiveHistory::move_to(RunTime now, RunTime complete) {
   for (auto& [ends, pair] : pairs_) {
     forget(pair.rows);
     forget(pair.uncounted);
+    if (pair.rows.empty()) quiet_totals_[ends] = pair.total;
   }
   std::erase_if(pairs_, [](const auto& each) { return each.second.rows.empty(); });
   std::erase_if(planned_, [&](const auto& each) { return each.second.at < since_; });

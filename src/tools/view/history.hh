@@ -14,7 +14,7 @@ class LiveHistory {
   using Ends = std::pair<NodeId, NodeId>;
   using Rows = std::map<RunTime, FlowSums>;
   struct Pair {
-    FlowSums total;  // Since it was last quiet for a minute, and since its receiver's host is known.
+    FlowSums total;  // Since its receiver's host is known.
     Rows rows, uncounted;
   };
   // Each a second.
@@ -90,6 +90,7 @@ class LiveHistory {
   RunTime since_{}, complete_{}, now_{}, end_ = kNever;
   std::vector<HostHistory> hosts_;
   std::map<Ends, Pair> pairs_;
+  std::map<Ends, FlowSums> quiet_totals_;  // Of pairs that have had no packet for a minute.
   RunTime last_left_out_ = RunTime::min();
   std::deque<Handover> handovers_;                        // With outages on a satellite that is kept.
   std::map<NodeId, Handover> last_changes_;               // Of satellite, or to or from none. However old.

@@ -137,6 +137,15 @@ TEST(LiveHistory, AddsTheHostsSharesAndForgetsAfterAMinute) {
   EXPECT_TRUE(history.pairs().empty());
 }
 
+TEST(LiveHistory, APairsCountersGoOnAfterAQuietMinute) {
+  LiveHistory history(header());
+  history.add(kSecond, flows_of({packet(1s), packet(2s)}));
+  history.add(kFirst, {});
+  history.move_to(RunTime{70s}, RunTime{70s});
+  history.add(kSecond, flows_of({packet(71s)}));
+  EXPECT_EQ(history.pairs().at({kFrom, kTo}).total.fates.delivered, 3);
+}
+
 TEST(LiveHistory, RatesLeaveOutTheDrainAndTheTimeBeforeTheStart) {
   for (const Nanos end : {600ms, 3000ms, 3250ms}) {
     std::vector<Ending> packets;
