@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 
 #include "apps/sandbox/folder_survey.hh"
 #include "base/errors.hh"
@@ -65,6 +66,39 @@ void refuse_or_redo(const ChangedFiles& refused, size_t counted, bool redo) {
   remark("{}, so those are done again\n", problem);
 }
 
+std::set<std::string> images_of_other_arms(const SweepPlan& plan) {
+  std::set<std::string> images;
+  if (plan.axes().empty() || plan.axes().front().key != "arm") return images;
+  const ScenarioFile source{plan.file()};
+  for (const std::string& arm : source.arms()) {
+    if (std::ranges::count(plan.axes().front().values, arm) > 0) continue;
+    try {
+      const LoadedScenario loaded = source.load({.arm = arm});
+      for (const App& app : loaded.scenario.apps) {
+        if (app.image) images.insert(listed_path(plan.working_folder(), app.image->path));
+      }
+    } catch (const InputError&) {
+      continue;  // A mistake in an arm keeps no other from running.
+    }
+  }
+  return images;
+}
+
+// Returns the whole sweep's, so that a command for a part of it gives its runs the same files.
+std::set<std::string> note_images(const SweepPlan& plan, const SweepFolder& folder) {
+  constexpr const char* kImages = "images";
+  std::set<std::string> images = images_of_other_arms(plan);
+  for (const PlannedRun& run : plan.runs()) {
+    if (run.apps != nullptr) images.insert(run.apps->images.begin(), run.apps->images.end());
+  }
+  std::istringstream earlier{folder.watched(kImages)};
+  for (std::string image; std::getline(earlier, image, '\0');) images.insert(image);
+  std::string text;
+  for (const std::string& image : images) text += image + '\0';
+  if (text != earlier.view()) folder.note_watched(kImages, text);
+  return images;
+}
+
 }  // namespace
 
 std::string why_left_out(const ChangedFiles& changed) {
@@ -82,10 +116,9 @@ InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
   request_.ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()};
   for (const PlannedRun& run : plan.runs()) {
-    if (run.apps == nullptr) continue;
-    request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
-    for (const std::string& image : run.apps->images) request_.ignored.insert("./" + image);
+    if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
   }
+  for (const std::string& image : note_images(plan, folder)) request_.ignored.insert("./" + image);
   for (const std::string& pattern : ignored) {
     const bool is_path = pattern.find('/') < pattern.size() - 1;
     request_.ignored.insert((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));
