@@ -1,14 +1,18 @@
 """Applications that run in images."""
 
+import gzip
+import json
 import os
+import signal
 import tomllib
 from pathlib import Path
 
 import pytest
 from promises.result import Result
-from support.images import busybox, save_image, write_root
+from support.images import busybox, digest_of, save_image, tar_of, write_root
 from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE
 from support.scenario import background_load, endpoint, scenario
+from support.waiting import wait_until
 
 SERVER = {"name": "server", "on": "new-york", "image": "app.tar"}
 FETCH = "until wget -q -O $SKEIN_OUT/page new-york; do sleep 0.1; done"
@@ -126,6 +130,76 @@ def test_an_entry_point_that_starts_again_as_another_user_works_or_says_why_not(
     errors = [(result.folder / f"apps/{name}.err").read_text() for name in ("plain", "workers")]
     assert result.app_output("plain") == "33\n" if is_root else 'user = "33"' in errors[0]
     assert (result.app_output("advised"), errors[1]) == ("33\n", "")
+
+
+def test_root_owns_the_images_files_and_may_change_the_network(any_user):
+    save_image(any_user.folder / "app.tar", busybox())
+    command = "set -e; echo >/new; stat -c %u:%g /bin/busybox /new; ip addr add 192.0.2.1/32 dev lo"
+    plain = {"name": "plain", "on": "london", "command": "ip addr add 192.0.2.2/32 dev lo && id -u"}
+    on_device = {"name": "device", "on": "london.phone", "command": command}
+    endpoints = [endpoint("london", devices=["phone"]), endpoint("new-york")]
+    settings = until_done(
+        {"name": "root", "command": command}, on_device, beside=[plain], endpoints=endpoints
+    )
+    result = any_user.run(settings | {"end_with": ["root", "device", "plain"]})
+    assert result.app_output("root") == result.app_output("device") == "0:0\n0:0\n"
+    assert result.app_output("plain") == f"{result.folder.stat().st_uid}\n"
+
+
+def test_a_program_sees_only_the_processes_of_its_layer(any_user):
+    save_image(any_user.folder / "app.tar", busybox())
+    wait = "cd /skein/scenario; until [ -e london ] && [ -e new-york ]; do sleep 0.1; done; "
+    count = wait + "busybox pidof httpd | busybox wc -w"
+    serve = "httpd -p 80; echo >/skein/scenario/$SKEIN_ENDPOINT; " + count
+    apps = [{"name": on, "on": on, "command": serve} for on in ("london", "new-york")]
+    result = any_user.run(until_done(*apps, {"name": "beside", "command": count}))
+    assert [result.app_output(name) for name in ("london", "new-york", "beside")] == ["1\n"] * 3
+
+
+def test_a_reader_in_an_image_outlasts_a_writer_that_is_killed(any_user):
+    save_image(any_user.folder / "app.tar", busybox())
+    writer = "(trap '' INT; echo held; echo >/skein/scenario/ready; exec sleep 600)"
+    pipeline = {"name": "pipeline", "on": "london", "image": "app.tar", "command": f"{writer} | busybox sort"}
+    ready = {"name": "ready", "command": "until [ -e /skein/scenario/ready ]; do sleep 0.1; done"}
+    assert any_user.run(until_done(ready, beside=[pipeline]), expect=None).app_output("pipeline") == "held\n"
+
+
+def test_a_stop_does_not_wait_for_an_image_to_be_unpacked(skein):
+    layer = tar_of({"zeros": bytes(1 << 24)})
+    layers = 10_000  # They would take minutes.
+    members = {
+        "layer": gzip.compress(layer),
+        "config.json": json.dumps({"rootfs": {"diff_ids": [digest_of(layer)] * layers}}),
+        "manifest.json": json.dumps([{"Config": "config.json", "Layers": ["layer"] * layers}]),
+    }
+    (skein.folder / "app.tar").write_bytes(tar_of(members))
+    run = skein.start("run", skein.write(until_done({"name": "app", "args": ["none"]})))
+    wait_until(lambda: any(skein.folder.rglob("layer.tar")), "the unpacking")
+    run.signal(signal.SIGTERM)
+    assert "while an image was unpacked" in run.wait(None).stderr
+    assert not any(skein.folder.rglob("layer.tar"))
+
+
+def test_an_entry_point_of_one_empty_word_is_none(skein):
+    save_image(skein.folder / "app.tar", busybox(), Entrypoint=[""], Cmd=["echo", "hello"])
+    assert skein.run(until_done({"name": "app"})).app_output("app") == "hello\n"
+
+
+def test_an_image_of_a_sweeps_other_runs_is_no_changed_file(skein):
+    for name in "abc":
+        save_web_server(skein, f"{name}.tar", page=name)
+    arms = [{"name": "old"}, {"name": "new", "set": {"apps.show.image": "b.tar"}}]
+    show = {"name": "show", "image": "a.tar", "command": "cat /srv/index.html; ls /skein/scenario/b.tar || :"}
+    sweep = "sweep", skein.write(until_done(show, arms=arms)), "--out", "out"
+    for options in (
+        ["--arm", "old"],
+        ["--set", "apps.show.image=c.tar"],
+        [],
+        ["--arm", "old", "--seeds", "1-2"],
+    ):
+        skein(*sweep, *options, expect=FINISHED)
+    folders = [summary.parent for summary in skein.folder.glob("out/**/summary.json")]
+    assert {Result(folder).app_output("show") for folder in folders} == {"a", "b", "c"}
 
 
 def test_a_program_beside_an_image_is_refused_another_user_as_ever(any_user):

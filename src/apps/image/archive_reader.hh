@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 
+#include "apps/image/unpacking_stop.hh"
 #include "base/file_descriptor.hh"
 
 namespace skein {
@@ -29,6 +30,7 @@ class ArchiveReader {
 
   // Null at the end. It lasts until the next call.
   archive_entry* next() {
+    UnpackingStop::heed();
     archive_entry* entry = nullptr;
     const int status = archive_read_next_header(archive_.get(), &entry);
     // It warns of a name that the locale cannot spell, and then gives its bytes.
@@ -38,8 +40,10 @@ class ArchiveReader {
   // Gives `take` the entry's bytes, a piece at a time.
   void read(const auto& take) {
     std::array<char, 1 << 16> piece;
-    while (const ssize_t bytes = check(archive_read_data(archive_.get(), piece.data(), piece.size())))
+    while (const ssize_t bytes = check(archive_read_data(archive_.get(), piece.data(), piece.size()))) {
+      UnpackingStop::heed();
       take(std::string_view{piece.data(), static_cast<size_t>(bytes)});
+    }
   }
 
  private:

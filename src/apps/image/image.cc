@@ -219,6 +219,9 @@ Image unpack_image(const fs::path& source, const fs::path& root, const fs::path&
     Image image = unpack_archive(archive, root, scratch, owners);
     fs::remove_all(scratch);
     return image;
+  } catch (const UnpackingStopped&) {
+    clear_up();
+    throw;
   } catch (const InputError& error) {
     clear_up();
     throw naming(source, error);

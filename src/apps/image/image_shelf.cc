@@ -10,6 +10,7 @@
 
 #include "apps/image/image_hash.hh"
 #include "apps/image/plain_root.hh"
+#include "apps/image/unpacking_stop.hh"
 #include "base/errors.hh"
 #include "base/files.hh"
 #include "base/folder_lock.hh"
@@ -56,6 +57,8 @@ std::string seal_of(const fs::path& entry, std::string_view description, FileOwn
 
 bool is_sound(const fs::path& entry, FileOwners owners) try {
   return read_file(entry / kSeal) == seal_of(entry, read_file(entry / kDescription), owners);
+} catch (const UnpackingStopped&) {
+  throw;
 } catch (const std::runtime_error&) {
   return false;
 }

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "apps/image/image_hash.hh"
+#include "apps/image/unpacking_stop.hh"
 #include "base/errors.hh"
 
 namespace skein {
@@ -38,8 +39,10 @@ std::string digest_of_file(const fs::path& path) {
   const FileDescriptor file{open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), attempt};
   ImageHash hash;
   std::array<char, 1 << 16> piece;
-  while (const ssize_t bytes = check_call(read(file.get(), piece.data(), piece.size()), attempt))
+  while (const ssize_t bytes = check_call(read(file.get(), piece.data(), piece.size()), attempt)) {
+    UnpackingStop::heed();
     hash.add({piece.data(), static_cast<size_t>(bytes)});
+  }
   return hash.finish();
 }
 
@@ -68,6 +71,7 @@ void copy_root(const fs::path& folder, const fs::path& copy, FileOwners owners) 
   fs::create_directories(copy);
   std::map<Inode, fs::path> first_names;
   for (const auto& [name, status] : entries) {
+    UnpackingStop::heed();
     const fs::path from = folder / name, to = copy / name;
     const std::string attempt = "copy " + from.string();
     if (S_ISDIR(status.st_mode)) {

@@ -65,7 +65,8 @@ LaunchSpec launch_in(const UnpackedImage& unpacked, const AppImage& asked) try {
     if (!root.open("bin/sh")) throw InputError("it has no /bin/sh to run `command`; give `args` instead");
     return launch;
   }
-  launch.command = image.entry_point;
+  // A Dockerfile clears its base's entry point with ENTRYPOINT [""].
+  if (image.entry_point != std::vector<std::string>{""}) launch.command = image.entry_point;
   std::ranges::copy(asked.arguments.value_or(image.command), std::back_inserter(launch.command));
   if (launch.command.empty()) throw InputError("it names no program to run; give `command` or `args`");
   return launch;
@@ -111,6 +112,7 @@ AppImages::AppImages(const Scenario& scenario, const Placement& placement, HostI
     if (is_first) layers_.image_of_layer.push_back(image->second);
     LaunchSpec& launch = launches_[app.name] = launch_in(unpacked_[image->second], asked);
     launch.image.layer = layer->second;
+    if (launch.image.user == 0 && geteuid() != 0) with_stand_ins_.insert(app.endpoint);
     launch.image.out_folder = fs::absolute(apps_folder) / app.name;
   }
 }

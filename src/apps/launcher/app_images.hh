@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,12 +28,15 @@ class AppImages {
   // For an application with an image: what that gives its launch. The command is empty unless it is the
   // entry point.
   const LaunchSpec& launch_of(const App& app) const { return launches_.at(app.name); }
+  // Whether an image's root runs there or on its devices, though root does not run skein.
+  bool stands_in_for_root(uint32_t endpoint) const { return with_stand_ins_.contains(endpoint); }
 
  private:
   std::optional<TemporaryFolder> room_;
   std::vector<UnpackedImage> unpacked_;
   LayersSpec layers_;
   std::map<std::string, LaunchSpec> launches_;
+  std::set<uint32_t> with_stand_ins_;
 };
 
 }  // namespace skein

@@ -17,7 +17,8 @@ inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
-                                   has_siblings, expects_multipath, endpoint, devices, has_nat)
+                                   has_siblings, expects_multipath, endpoint, devices, has_nat,
+                                   has_images_root)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchMount, from, at, is_read_only)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LayersSpec, images, image_of_layer, room)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ImageLaunch, layer, user, group, other_groups, folder, out_folder)

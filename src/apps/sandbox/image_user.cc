@@ -14,6 +14,7 @@
 
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/root_drops.hh"
+#include "apps/sandbox/root_space.hh"
 #include "base/errors.hh"
 #include "base/files.hh"
 
@@ -85,6 +86,7 @@ void become_user_of_image(const ImageLaunch& image, bool init_listens) {
     check_call(unshare(CLONE_NEWUSER), "make a user namespace for the image's user");
     return map_identity(user, group, image.user, image.group);
   }
+  enter_space_of_images_root();
   // Outside a user namespace, capabilities would hold over the whole machine.
   count_mapped_ids() == 1 ? pass_on_all_capabilities() : pass_on_network_capabilities();
   pose_as_root(init_listens);

@@ -68,6 +68,7 @@ void enter_machine(const LaunchSpec& spec, const Station& station, std::span<con
 
 void enter_image(const LaunchSpec& spec, const Station& station, std::span<const int> spaces) {
   const HeldLayer layer = enter_space_of_layer(spaces[2], spaces[3]);
+  mount_own_processes();
   enter_station(station, spaces[0], spaces[1], spec.folder);
   make_layer_the_root(layer, spec);
 }

@@ -30,13 +30,14 @@ LeanFork::LeanFork() : blank_(open("/", O_PATH | O_CLOEXEC), kAttempt) {
   for (FileDescriptor& slot : slots_) slot = {fcntl(blank_.get(), F_DUPFD_CLOEXEC, 0), kAttempt};
 }
 
-pid_t LeanFork::operator()(const std::vector<int>& files, const Child& child) const {
+pid_t LeanFork::operator()(const std::vector<int>& files, const Child& child,
+                           const std::function<pid_t()>& make) const {
   std::vector<int> copies;
   copies.reserve(files.size());
   for (const int file : files)
     copies.push_back(check_call(dup3(file, slots_.at(copies.size()).get(), O_CLOEXEC), kAttempt));
   const auto fork_here = [&] {
-    const pid_t process = fork();
+    const pid_t process = make();
     if (process == 0) child(copies);
     return process;
   };

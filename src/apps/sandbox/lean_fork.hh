@@ -23,8 +23,9 @@ class LeanFork {
   LeanFork();
 
   // Returns the new process, which calls `child` with its own descriptors for `files`. They close on exec,
-  // and it may count on no others. `child` must not return.
-  pid_t operator()(const std::vector<int>& files, const Child& child) const;
+  // and it may count on no others. `child` must not return. `make` stands for fork(2), on any thread.
+  pid_t operator()(const std::vector<int>& files, const Child& child,
+                   const std::function<pid_t()>& make) const;
 
  private:
   FileDescriptor blank_;

@@ -130,12 +130,13 @@ std::string resolver_file(const std::vector<std::string>& name_servers) {
   return fmt::format("nameserver {}\n", fmt::join(name_servers, "\nnameserver "));
 }
 
-// Several of a station's processes may start at once, and the first whole copy wins.
+// Several of a station's processes may start at once, and the first whole copy wins. Those of two images may
+// have one number, so a draft has a random name.
 template <typename Text>
 void cover_with_own(const char* file, const std::string& name, Text first_text) {
   const fs::path own = fs::path{kStationsFolder} / name;
   if (!fs::exists(own)) {
-    const fs::path draft = fmt::format("{}.{}", own.string(), getpid());
+    const fs::path draft = fmt::format("{}.{}", own.string(), trimmed(new_boot_id()));
     write_for_all(draft, first_text());
     if (link(draft.c_str(), own.c_str()) < 0 && errno != EEXIST) throw_system_error("make " + own.string());
     fs::remove(draft);
@@ -175,7 +176,7 @@ void mount_own_memory(const FileDescriptor& own, const FileDescriptor& needed) {
 
 FileDescriptor mount_common_files(std::string_view hosts_file) {
   check_call(mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr), "keep the sandbox's mounts to itself");
-  mount_new("proc", "/proc", kInert);
+  mount_own_processes();
   const fs::path folder = kStationsFolder;
   cover_sys();
   write_file(folder / "hosts", hosts_file);
@@ -200,6 +201,8 @@ void keep_in_sight(const fs::path& folder) {
 }
 
 void put_own_memory_in(const fs::path& folder) { bind_tree(folder, kOwnMemory); }
+
+void mount_own_processes() { mount_new("proc", "/proc", kInert); }
 
 void take_own_mounts() { check_call(unshare(CLONE_NEWNS), "make a mount namespace"); }
 

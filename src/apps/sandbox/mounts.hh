@@ -26,6 +26,8 @@ void put_own_memory_in(const std::filesystem::path& folder);
 
 // Gives the calling thread a mount namespace of its own.
 void take_own_mounts();
+// Mounts the /proc of the caller's PID namespace.
+void mount_own_processes();
 
 // In such a namespace, mounts the station's own /etc/hosts, /etc/resolv.conf, identity
 // and /dev/shm, which the station's first process makes. /sys and /dev/mqueue show the network and IPC

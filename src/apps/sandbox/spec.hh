@@ -38,6 +38,7 @@ struct StationSpec {
   bool has_nat = false;
   bool expects_multipath = false;  // Some endpoint of the run has several links.
   std::vector<StationAlias> aliases;
+  bool has_images_root = false;  // One runs on it or on a device, though root does not run skein.
 };
 
 // A file or folder that a sweep's run sees at a canonical path.

@@ -18,6 +18,7 @@
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/multipath.hh"
 #include "apps/sandbox/nat.hh"
+#include "apps/sandbox/root_space.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/side_by_side.hh"
 #include "apps/sandbox/source_routes.hh"
@@ -96,7 +97,7 @@ StationSockets add_device(Station& router, int bridge) {
   const auto earlier = static_cast<uint32_t>(router.on_lan.size());
   const LanPlace place{router.endpoint, LanPlace::kFirstDevice + earlier};
   Netlink in_router;
-  check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make a device's namespaces");
+  enter_new_station(router.has_images_root);
   Station& device = router.on_lan.emplace_back(Station{{.host_name = router.devices[earlier],
                                                         .ipv4 = place.ipv4(),
                                                         .name_servers = router.name_servers,
@@ -136,7 +137,7 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   if (owner != nullptr) {
     enter_network(owner->network);
   } else {
-    check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make an endpoint's namespaces");
+    enter_new_station(spec.has_images_root);
   }
   Station station{spec, number, own_network(), own_ipc()};
   set_station_options();

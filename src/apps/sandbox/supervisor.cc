@@ -17,6 +17,7 @@
 #include "apps/sandbox/launch.hh"
 #include "apps/sandbox/one_interrupt.hh"
 #include "apps/sandbox/process_ends.hh"
+#include "apps/sandbox/process_spaces.hh"
 #include "apps/sandbox/processes.hh"
 #include "apps/sandbox/side_by_side.hh"
 #include "apps/sandbox/wind_down.hh"
@@ -46,6 +47,7 @@ class Supervisor {
         fork_(lean_fork),
         relay_(relay),
         child_signals_(block_signals_and_watch_children()),
+        spaces_(layers.size(), lean_fork),
         blocking_output_(may_pose_) {}
   // The host has gone. The kernel would end them too, but only after the relay's last look at their pipes.
   ~Supervisor() {
@@ -149,9 +151,11 @@ class Supervisor {
       needed.insert(needed.end(), {layer.space.get(), layer.machines_root.get()});
     }
     for (const FileDescriptor& file : files) needed.push_back(file.get());
-    return fork_(needed, [&](std::span<const int> own) {
+    const auto become = [&](std::span<const int> own) {
       become_command(spec, open_files, station, own, blocking_output_.requests() >= 0);
-    });
+    };
+    return fork_(needed, become,
+                 [&] { return spec.image.layer == 0 ? fork() : spaces_.fork_into(spec.image.layer - 1); });
   }
 
   void keep_mounts() {
@@ -181,7 +185,8 @@ class Supervisor {
   // ignores it, and ends on a hang-up.
   void stop(Nanos grace, std::set<uint64_t> cables = {}) {
     reap();  // These have ended unasked.
-    wind_down_.emplace(grace, hosts_pipes_, lineages_, std::move(cables));
+    wind_down_.emplace(grace, hosts_pipes_, lineages_, std::move(cables), spaces_.keepers());
+    spaces_.close();
     for (const auto& [process, child] : children_) {
       if (child.has_terminal) kill(process, SIGHUP);
     }
@@ -221,6 +226,7 @@ class Supervisor {
   const LeanFork& fork_;
   OutputRelay& relay_;
   FileDescriptor child_signals_;
+  const ProcessSpaces spaces_;
   EndTeller ends_;
   std::set<std::string> hosts_pipes_;  // Given as standard input.
   BlockingOutput blocking_output_;

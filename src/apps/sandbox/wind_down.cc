@@ -108,17 +108,18 @@ void signal_all_but_readers(const std::vector<Process>& processes, int number) {
 }  // namespace
 
 WindDown::WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages,
-                   std::set<uint64_t> cables)
+                   std::set<uint64_t> cables, std::set<pid_t> keepers)
     : longest_hold_(std::min(kLongestHold, grace / 8)),
       hosts_pipes_(std::move(hosts_pipes)),
       lineages_(lineages),
-      cables_(std::move(cables)) {
+      cables_(std::move(cables)),
+      keepers_(std::move(keepers)) {
   ensure(getpid() == 1, "the sandbox has its own PID namespace");
   const std::vector<Process> processes = other_processes(hosts_pipes_, true);
   const Plumbing plumbing = plumbing_of(processes);
   std::set<pid_t> targets;
   for (const Process& process : processes) {
-    if (!process.is_reader()) targets.insert(process.id);
+    if (!process.is_reader() && !keepers_.contains(process.id)) targets.insert(process.id);
   }
   interrupt_once(targets, longest_hold_, [&] { signal_all_but_readers(processes, SIGINT); });
   kill_time_ = Clock::now() + grace;
@@ -183,6 +184,8 @@ void WindDown::end_deaf_writers() {
 
 void WindDown::kill_processes(bool readers_too) {
   std::vector<Process> processes = other_processes(hosts_pipes_, has_named_pipes_);
+  // With no reader left, the signal goes to all.
+  std::erase_if(processes, [&](const Process& process) { return keepers_.contains(process.id); });
   for (Process& process : processes) {
     if (readers_too) process = {process.id, process.group};
     const std::optional<uint64_t> launch = lineages_.launch_of(process.id);

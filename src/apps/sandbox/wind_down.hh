@@ -26,8 +26,9 @@ class WindDown {
   // Sends SIGINT. What is left after `grace` is killed, and a pipe's reader a little after its writer.
   // `hosts_pipes` are written from outside the namespace, so their readers are not spared.
   // The launches in `cables` have at least 2 s to pass on their frames.
+  // `keepers` would take readers with them, so they are killed last.
   WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages,
-           std::set<uint64_t> cables);
+           std::set<uint64_t> cables, std::set<pid_t> keepers);
 
   // To be called every few milliseconds, until no process is left.
   void advance();
@@ -44,6 +45,7 @@ class WindDown {
   const std::set<std::string> hosts_pipes_;
   const Lineages& lineages_;
   const std::set<uint64_t> cables_;
+  const std::set<pid_t> keepers_;
   Clock::time_point kill_time_, cables_kill_time_, half_time_, next_look_;
   bool has_killed_writers_ = false, has_named_pipes_ = false;
   std::map<pid_t, Clock::time_point> readers_;  // With when each gets SIGINT.

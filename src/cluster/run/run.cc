@@ -1,5 +1,6 @@
 #include "cluster/run/run.hh"
 
+#include "apps/image/unpacking_stop.hh"
 #include "cluster/clock/shared_clock.hh"
 
 namespace skein {
@@ -20,6 +21,7 @@ constexpr Nanos kNewsOfDisks = 3s;
 HostRun::~HostRun() { work_.part().stop_following_output(); }
 
 void HostRun::prepare() {
+  const UnpackingStop unpacking{[this] { return stop_wanted_ || abandoned_; }};
   if (self() == HostId{0})
     start_watch_.emplace(store_, id(), replicator_ != nullptr && plan_.hosts.size() > 1);
   RunRules rules = work_.prepare();

@@ -56,6 +56,7 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
   for (const EndpointId endpoint : stations.endpoints_of({})) {
     const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::transmitters(true));
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
+    spec.stations.back().has_images_root = images.stands_in_for_root(index_of(endpoint));
     if (const std::optional<uint32_t> first = network.scenario().endpoints[index_of(endpoint)].link.first)
       join_last_to(stations.station_of(network.terminal_node(*first)), spec.stations);
   }
