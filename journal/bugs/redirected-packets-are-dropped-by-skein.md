@@ -6,7 +6,7 @@
 
 **Cause.** `DeviceGate` refused a packet unless connection tracking showed that it went elsewhere. A connection's first packet has no entry, and got none, since it was never handed over.
 
-**Fix.** If the endpoint has a firewall, a SYN or a packet of no tracked connection is always handed over. Its row is written [afterwards](forwarded-port-to-a-dead-device-is-delivered.md). Such a packet for a device that is down waits for ARP, as on any router, so it is `delivered` if the device comes up within 3 s.
+**Fix.** If the endpoint has a firewall, a SYN or a packet of no tracked connection is always handed over. Its row is written [afterwards](forwarded-port-to-a-dead-device-is-delivered.md). If the endpoint then asks for a device that is down, the packet is [discarded](firewall-holds-packets-for-a-down-device.md), and is `eth0_down`.
 
 skein takes an endpoint to have a firewall once its nftables have changed, or it tracks a connection. The second covers `iptables-legacy` from its first tracked packet on.
 

@@ -550,6 +550,27 @@ def test_the_first_packet_for_a_forwarded_port_is_judged_by_its_device(skein, ch
     assert ends_of_datagrams(skein, run) == ["delivered"] * len(addresses) + [end] * 3 * len(addresses)
 
 
+def test_a_connection_that_a_rule_leads_to_a_closed_port_has_arrived(skein):
+    run = start(skein, {"a": {"devices": ["tv", "spare"]}}, hosts=1)
+    add_nat_rules(skein, "tcp dport 7000 dnat ip to 10.16.0.3")
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    assert "refused" in on(skein, "v", "bash", "-c", "exec 2>&1; echo >/dev/tcp/10.16.0.2/7000; true")
+    assert ends_of_datagrams(skein, run) == ["delivered"]
+
+
+def test_a_firewall_keeps_nothing_for_a_device_that_is_down(skein):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "a", "nft", "add table inet own")
+    addresses = ["10.16.0.2", "fd00::10:2"]
+    for state in "down", "up":
+        on(skein, "tv", "ip", "link", "set", "eth0", state)
+        send(skein, "v", (7, 7000), addresses * 2, 1)
+    for address in addresses:
+        on(skein, "v", "ping", "-c", 1, "-W", 60, address)
+    assert datagrams_taken(skein, "tv") == 4
+    assert ends_of_datagrams(skein, run) == ["eth0_down"] * 4 + ["delivered"] * 4
+
+
 def test_every_fragment_for_a_forwarded_port_is_judged_by_its_device(skein):
     run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
     add_nat_rules(skein, "udp dport 7000 dnat ip to 10.16.0.2")

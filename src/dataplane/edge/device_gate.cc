@@ -143,6 +143,7 @@ DeviceGate::Verdict DeviceGate::judge_afresh(std::string_view packet, RunTime no
   if (has_firewall_) receiver = is_syn(*ip, packet) ? std::nullopt : receiver_behind_firewall(*ip, packet);
   if (receiver) return judge_by_receiver(*ip, packet, *receiver, Stage::kKnown, now);
   Verdict verdict = judge_by_receiver(*ip, packet, ip->destination, Stage::kNew, now);
+  verdict.since = now;
   verdict.is_provisional = !verdict.search || verdict.refusal == Detail::kNone;
   return verdict;
 }
@@ -155,9 +156,30 @@ bool DeviceGate::review(std::string_view packet, Verdict& verdict, RunTime now) 
   }
   const std::optional<IpSummary> ip = summarise(packet);
   const std::optional<IpAddress> receiver = ip ? receiver_behind_firewall(*ip, packet) : std::nullopt;
-  if (!ip || !receiver) return false;
-  if (receiver != ip->destination) verdict = judge_by_receiver(*ip, packet, *receiver, Stage::kTaken, now);
-  return true;
+  if (ip && receiver && receiver != ip->destination) {
+    const RunTime since = verdict.since;
+    verdict = judge_by_receiver(*ip, packet, *receiver, Stage::kTaken, now);
+    verdict.since = since;
+  }
+  if (!verdict.awaited) return receiver.has_value();
+  // Not every translation leaves an entry, and a reset removes one. So it goes by whether the endpoint asked.
+  const bool is_lost = has_waited_in_vain(verdict, now) ||
+                       (receiver && neighbour_on_lan(sandbox_, station_, *verdict.awaited).state != Neighbour::kAnswered);
+  verdict.refusal = is_lost ? Detail::kEth0Down : Detail::kNone;
+  verdict.since = now + Nanos{1};
+  return is_lost || receiver;
+}
+
+// What waits is discarded, or it would reach the member seconds later, as that came up.
+bool DeviceGate::has_waited_in_vain(const Verdict& verdict, RunTime now) {
+  RunTime& last_discard = last_discards_.try_emplace(*verdict.awaited, RunTime::min()).first->second;
+  if (last_discard == now) return true;
+  if (const Neighbour entry = neighbour_on_lan(sandbox_, station_, *verdict.awaited);
+      entry.state == Neighbour::kAsking) {
+    discard_for_neighbour(sandbox_, station_, *verdict.awaited, entry);
+    last_discard = now;
+  }
+  return last_discard >= verdict.since;
 }
 
 DeviceGate::Verdict DeviceGate::judge_by_receiver(const IpSummary& ip, std::string_view packet,
@@ -214,9 +236,10 @@ DeviceGate::Verdict DeviceGate::judge_by_prospect(const Receiver& receiver, size
     prospect = prospect_by_neighbours(receiver, stage, now);
     if (prospect.sought) entry = look_for(*prospect.sought, now);
   }
-  // One that is handed over all the same waits for the member, which may come up in time.
-  if (prospect.mtu == 0 && (stage == Stage::kKnown || !prospect.sought)) return {Detail::kEth0Down};
-  if (prospect.mtu > 0 && bytes > prospect.mtu) return {Detail::kEth0Mtu};
+  if (prospect.mtu == 0 && prospect.sought)
+    return {.refusal = Detail::kEth0Down, .awaited = prospect.sought->address};
+  if (prospect.mtu == 0) return {Detail::kEth0Down};
+  if (bytes > prospect.mtu) return {Detail::kEth0Mtu};
   if (!prospect.sought) return {};
   // It has gone to a member that no longer answers.
   if (stage == Stage::kTaken && entry.state != Neighbour::kAsking && entry.state != Neighbour::kAnswered)

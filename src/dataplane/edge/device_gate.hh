@@ -29,6 +29,10 @@ class DeviceGate {
     // Those that a mark may lead it to. They hold no row of its, but must be followed to their ends.
     std::vector<std::shared_ptr<NeighbourSearch>> possible_searches;
     bool is_provisional = false;  // See review().
+    // If the refusal is that of a member that is down: the address that the endpoint would ask for, and from
+    // when the packet may have waited for that.
+    std::optional<IpAddress> awaited;
+    RunTime since{};
 
     bool is_withheld() const { return refusal != Detail::kNone && !is_provisional; }
   };
@@ -47,8 +51,8 @@ class DeviceGate {
     return is_sure ? Verdict{} : judge_afresh(packet, now);
   }
 
-  // For a packet that the endpoint has taken under a provisional verdict. False if it tracks no connection of
-  // that packet's, or not yet. Calls with one `now` share their questions.
+  // For a packet that the endpoint has taken under a provisional verdict. False if nothing shows where it
+  // went, or not yet. Calls with one `now` share their questions.
   bool review(std::string_view packet, Verdict& verdict, RunTime now);
 
  private:
@@ -86,6 +90,7 @@ class DeviceGate {
   }
   void look_at_members();
   void look_for_firewall(RunTime now);
+  bool has_waited_in_vain(const Verdict& verdict, RunTime now);
   bool has_altered_addresses_or_routes(IpVersion version) const;
   void forget_old_answers(RunTime now);
   std::optional<IpAddress> tracked_receiver(const IpSummary& ip, std::string_view packet);
@@ -116,6 +121,7 @@ class DeviceGate {
   std::map<IpAddress, Prospect> prospects_;
   std::map<IpAddress, std::shared_ptr<NeighbourSearch>> searches_;
   std::shared_ptr<NeighbourSearch> dead_end_;
+  std::map<IpAddress, RunTime> last_discards_;  // Of what waited for a member that was down.
   // All by flow_of().
   std::map<std::string, std::set<RouteTaken>> routes_;
   std::map<std::string, bool> intercepted_;

@@ -79,8 +79,8 @@ std::optional<IpAddress> tracked_receiver(const Sandbox& sandbox, uint32_t stati
   return ip.destination;
 }
 
-std::string neighbour_named(const IpAddress& address, uint8_t flags) {
-  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_flags = flags};
+std::string neighbour_named(const IpAddress& address, uint8_t flags, uint16_t state = NUD_NONE) {
+  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_state = state, .ndm_flags = flags};
   return std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
 }
 
@@ -226,6 +226,15 @@ void doubt_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& 
                      const Neighbour& entry) {
   const std::string unasked = neighbour_named(address, entry.flags);
   sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, unasked));
+}
+
+// Failing the entry would send errors at once. A bridge drops in silence what it is to send to itself.
+void discard_for_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                           const Neighbour& entry) {
+  const std::string answered = neighbour_named(address, entry.flags, NUD_STALE) +
+                               raw_netlink::number(NDA_LLADDR, sandbox.bridge_of(station).hardware_address);
+  sandbox.ask_of_routes(station, {}, raw_netlink::request(RTM_NEWNEIGH, NLM_F_REPLACE | NLM_F_ACK, answered));
+  doubt_neighbour(sandbox, station, address, entry);
 }
 
 int port_of_neighbour(const Sandbox& sandbox, uint32_t station, const Neighbour& entry) {

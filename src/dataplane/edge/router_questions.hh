@@ -54,6 +54,10 @@ Neighbour neighbour_on_lan(const Sandbox& sandbox, uint32_t station, const IpAdd
 void doubt_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
                      const Neighbour& entry);
 
+// The same, and it loses the packets that wait for the answer.
+void discard_for_neighbour(const Sandbox& sandbox, uint32_t station, const IpAddress& address,
+                           const Neighbour& entry);
+
 // The number of the LAN's port on which it was last heard, or 0.
 int port_of_neighbour(const Sandbox& sandbox, uint32_t station, const Neighbour& entry);
 
