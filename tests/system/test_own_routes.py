@@ -283,7 +283,9 @@ def test_a_packet_that_a_firewalls_mark_routes_elsewhere_arrives(skein, tv):
     for_others = "awk '/^Ip: [0-9]/ { print $6 }' /proc/net/snmp"
     wait_until(lambda: shell(skein, "phone", for_others) == ["1"], "the marked packet")
     skein("stop", expect=None)
-    rows = sorted(run.result().packets, key=lambda row: row["sent_ns"])
+    rows = sorted(
+        (run.result() if tv == "up" else run.result(DEGRADED)).packets, key=lambda row: row["sent_ns"]
+    )
     assert [row["detail"] or row["fate"] for row in rows if row["dst_port"] == 7000] == [
         "delivered",
         "no_route",

@@ -6,10 +6,12 @@
 namespace skein {
 namespace {
 
-// For each packet, on a Zen 5 guest: see journal/a-flow-and-its-neighbours.md. The second is iperf3's time, with
-// both network stacks. The third is the sum of both where endpoints cannot be steered.
+// For each packet, on a Zen 5 guest: see journal/a-flow-and-its-neighbours.md. The second is iperf3's time,
+// with both network stacks. The third is the sum of both where endpoints cannot be steered.
 constexpr double kForwardingS = 13e-6, kApplicationS = 10e-6, kUndividedS = 30e-6;
 constexpr double kAcknowledgementsPerSegment = 0.4;
+// More cores have not kept a host on time past about this many: see the same page.
+constexpr double kMostPacketsPerS = 250e3;
 constexpr double kMostBusy = most_busy(1);
 
 // As plan_threads() divides a host whose links could fill it.
@@ -43,7 +45,7 @@ std::optional<RealLoad> estimate_real_load(const Scenario& scenario, const Place
   double most = 0;
   for (size_t host = 0; host < rooms.size(); ++host) {
     if (std::ranges::count(placement.host_of_endpoint, static_cast<HostId>(host)) > 0)
-      most += std::max(most_packets_per_s(rooms[host], needs[host]), 0.0);
+      most += std::clamp(most_packets_per_s(rooms[host], needs[host]), 0.0, kMostPacketsPerS);
   }
   constexpr double kMostCounted = 1e9;
   load.most_downloads =

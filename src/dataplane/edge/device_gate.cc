@@ -163,8 +163,9 @@ bool DeviceGate::review(std::string_view packet, Verdict& verdict, RunTime now) 
   }
   if (!verdict.awaited) return receiver.has_value();
   // Not every translation leaves an entry, and a reset removes one. So it goes by whether the endpoint asked.
-  const bool is_lost = has_waited_in_vain(verdict, now) ||
-                       (receiver && neighbour_on_lan(sandbox_, station_, *verdict.awaited).state != Neighbour::kAnswered);
+  const bool is_lost =
+      has_waited_in_vain(verdict, now) ||
+      (receiver && neighbour_on_lan(sandbox_, station_, *verdict.awaited).state != Neighbour::kAnswered);
   verdict.refusal = is_lost ? Detail::kEth0Down : Detail::kNone;
   verdict.since = now + Nanos{1};
   return is_lost || receiver;

@@ -80,7 +80,8 @@ std::optional<IpAddress> tracked_receiver(const Sandbox& sandbox, uint32_t stati
 }
 
 std::string neighbour_named(const IpAddress& address, uint8_t flags, uint16_t state = NUD_NONE) {
-  const ndmsg header{.ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_state = state, .ndm_flags = flags};
+  const ndmsg header{
+      .ndm_family = family_of(address), .ndm_ifindex = kLanBridge, .ndm_state = state, .ndm_flags = flags};
   return std::string{bytes_of(header)} + address_attribute(NDA_DST, address);
 }
 

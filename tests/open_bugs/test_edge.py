@@ -1,0 +1,113 @@
+"""Open bugs of real packets' way in and out."""
+
+import shlex
+import statistics
+
+import pytest
+from marks import open_bug
+from support.offline import MS, send, stream, world
+from test_devices import datagrams_taken, ends_of_datagrams, finish, on, start
+from test_devices import send as send_datagrams
+
+
+def python(program):
+    return f"python3 -Sc {shlex.quote(program)}"
+
+
+@open_bug("lan-row-wrong-when-tracking-shows-nothing")
+def test_what_stateless_nat_leads_to_a_device_that_is_down_is_lost(skein):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    rules = """add table ip own; add chain ip own raw { type filter hook prerouting priority -300; };
+        add rule ip own raw udp dport 7000 ip daddr set 10.16.0.2"""
+    on(skein, "a", "nft", rules)
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    send_datagrams(skein, "v", (7, 7000), ["10.0.0.1"], 1)
+    assert ends_of_datagrams(skein, run) == ["eth0_down"]
+
+
+@open_bug("split-by-packet-depends-on-neighbours")
+def test_a_packets_path_does_not_depend_on_other_endpoints_packets(skein):
+    (skein.folder / "hops.csv").write_text(
+        "time_s,node,destination,next,share\n0,r/0/1,r/0/3,r/0/2,3\n0,r/0/1,r/0/3,drop,1\n"
+    )
+    settings = world(
+        shells=[{"name": "r", "altitude": "1000 km", "inclination": 0, "planes": 1, "per_plane": 24}],
+        endpoints=[{"name": name, "lat": 0, "lon": lon} for name, lon in zip("abcd", (0, 45, 120, 150))],
+        routing={"next_hops": "hops.csv", "split": "packet"},
+    )
+
+    def fates(others):
+        rows = send(skein, settings, [*others, *stream("a", "b", 10 * MS, 1000 * MS, start=MS)]).packets
+        return [row["fate"] for row in rows if row["from"] == "a"]
+
+    assert fates([]) == fates([(0, "c", "d")])
+
+
+STREAM = """
+import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(10_000):
+    own.sendto(b"x", ("10.0.0.1", 7000))
+    time.sleep(0.0001)
+"""
+
+
+@open_bug("frames-for-an-old-hardware-address", is_steady=False)
+def test_a_new_hardware_address_loses_nothing(skein):
+    run = start(skein, {}, hosts=1)
+    sender = skein.start("exec", "v", "--", "sh", "-c", python(STREAM))
+    changes = "for n in $(seq 10 99); do ip link set eth0 address 02:00:00:00:00:$n; sleep 0.02; done"
+    on(skein, "a", "sh", "-c", changes)
+    sender.wait(0)
+    on(skein, "v", "ping", "-c", 1, "-W", 60, "a")
+    taken = datagrams_taken(skein, "a")
+    assert ends_of_datagrams(skein, run).count("delivered") == taken
+
+
+TAGGED = """
+import contextlib, socket, struct
+wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+wire.setsockopt(263, 15, 1)  # PACKET_VNET_HDR
+wire.bind(("eth0", 0))
+addresses = bytes([255] * 6) + wire.getsockname()[4]
+wire.send(bytes(10) + addresses + bytes.fromhex("8100000588b5") + bytes(48))
+udp = struct.pack(">BBHHHBBH", 0x45, 0, 48, 1, 0, 64, 17, 0) + bytes([10, 0, 0, 1, 10, 0, 0, 2]) + bytes(3028)
+with contextlib.suppress(OSError):  # It says that it is TCP, so its own kernel refuses it.
+    wire.send(struct.pack("<BBHHHH", 1, 1, 54, 1000, 34, 16) + addresses + bytes([8, 0]) + udp)
+"""
+
+
+@open_bug("tagged-frames-get-a-second-row", is_steady=False)
+def test_a_tagged_frame_has_one_row(skein):
+    result = skein.run(world(apps=[{"on": "a", "command": python(TAGGED)}]), expect=None)
+    assert [row["detail"] for row in result.packets] == ["no_route"]
+
+
+@open_bug("tcp-is-reordered-on-its-way-in", is_steady=False)
+@pytest.mark.busy
+def test_small_writes_arrive_in_order(skein):
+    server = "echo 4096 >/proc/sys/net/ipv4/tcp_notsent_lowat; iperf3 -s"
+    run = start(skein, {"a": {"queue": "5 s"}}, [{"on": "v", "command": server}], hosts=1)
+    on(skein, "a", "sh", "-c", "until iperf3 -c v -R -t 4 -P 4 -C bbr -l 4000; do sleep 0.1; done")
+    counts = on(skein, "a", "nstat", "-asz", "TcpExtTCPOFOQueue").split()
+    finish(skein, run)
+    assert counts[2] == "0"
+
+
+PAIRS = """
+import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+for _ in range(100):
+    for _ in range(2):
+        own.sendto(bytes(1400), ("10.0.0.1", 7000))
+    time.sleep(0.0073)
+"""
+
+
+@open_bug("packet-pairs-arrive-too-close", is_steady=False)
+def test_a_pair_keeps_its_spacing(skein):
+    run = start(skein, {"a": {"down_rate": "100 Mbit/s"}}, hosts=1)
+    on(skein, "v", "sh", "-c", python(PAIRS))
+    rows = [row for row in finish(skein, run).packets if row["dst_port"] == 7000]
+    gaps = [two["released_ns"] - one["released_ns"] for one, two in zip(rows[::2], rows[1::2])]
+    assert statistics.median(gaps) == pytest.approx(114_240, rel=0.1)
