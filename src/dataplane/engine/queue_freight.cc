@@ -111,7 +111,7 @@ bool QueueFreight::unpack_real(std::string_view& bytes, std::optional<Packet>& p
     if (real->detached_by) detached.push_back(real.get());
     packet = real_exits_.wrap(std::move(real));
   } else {
-    setup_.recorder.write(ending_of(spare, Fate::kQueueFull, Detail::kEmulator));
+    real_exits_.drop_without_room(spare);
     ++fates_.totals.real.queue_full;
     ++fates_.totals.emulator_drops;
   }

@@ -9,9 +9,26 @@ Exchange::Exchange(unsigned workers, unsigned hosts, RealPool& pool, CellPlan pl
       short_parcels(hosts > 1 ? (workers + 2) * (SpareParcels<ShortCrossing>::kMost + 16 * hosts) : 0),
       crossing_parcels(hosts > 1 ? (workers + 2) * SpareParcels<Crossing>::kMost : 0),
       share_parcels(hosts > 1 ? (workers + 2) * SpareParcels<CrossingShare>::kMost : 0),
-      synthetic_to_(hosts) {
+      synthetic_to_(hosts),
+      dropped_(hosts) {
   for (unsigned worker = 0; worker < workers; ++worker) worker_queues_.emplace_back(pool);
   for (unsigned queue = 0; queue < kQueued.size() * hosts; ++queue) real_to_.emplace_back(pool);
+}
+
+void Exchange::note_dropped(HostId home, const Dropped& packet) {
+  if (is_lost(home)) return;
+  DroppedList& list = dropped_[index_of(home)];
+  const std::lock_guard lock{list.mutex};
+  list.packets.push_back(packet);
+  list.has_any = true;
+}
+
+std::vector<Exchange::Dropped> Exchange::take_dropped(HostId home) {
+  DroppedList& list = dropped_[index_of(home)];
+  if (!list.has_any.load(std::memory_order_relaxed)) return {};
+  const std::lock_guard lock{list.mutex};
+  list.has_any = false;
+  return std::exchange(list.packets, {});
 }
 
 void Exchange::take_down(HostId host, RunTime time) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 
 #include "base/host_set.hh"
 #include "dataplane/exchange/cell_plan.hh"
@@ -35,7 +36,13 @@ struct CrossingShare {
 class Exchange {
  public:
   // Payloads are sent only by the thread that makes frames, and need no queue.
-  static constexpr std::array kQueued{Bound::kForRouter, Bound::kForEndpoint, Bound::kDropped};
+  static constexpr std::array kQueued{Bound::kForRouter, Bound::kForEndpoint};
+
+  // A packet that was dropped away from its payload. It takes no buffer, since there may be none left.
+  struct Dropped {
+    Entry entry;
+    HostId detached_by{};
+  };
 
   struct WorkerQueues {
     explicit WorkerQueues(RealPool& pool) : mailbox(pool) {}
@@ -62,6 +69,10 @@ class Exchange {
     return real_to_[kQueued.size() * index_of(host) + index_of(bound)];
   }
 
+  // For the host that has its payload, which may be this one.
+  void note_dropped(HostId home, const Dropped& packet);
+  std::vector<Dropped> take_dropped(HostId home);
+
   void lose(HostId peer) { lost_ |= only(peer); }
   bool is_lost(HostId peer) const { return has(lost_, peer); }
   // The agreed log has that host down from `time`, which is not settled yet. Unlike the loss of a peer, this
@@ -81,9 +92,16 @@ class Exchange {
     return (set.load(std::memory_order_relaxed) & only(peer)) != 0;
   }
 
+  struct DroppedList {
+    std::mutex mutex;
+    std::vector<Dropped> packets;
+    std::atomic<bool> has_any{false};
+  };
+
   std::deque<WorkerQueues> worker_queues_;
   std::deque<HostQueues> synthetic_to_;
   std::deque<RealQueue> real_to_;
+  std::deque<DroppedList> dropped_;
   std::atomic<HostSet> lost_{0}, down_{0};
   std::array<RunTime, kMaxHosts> down_from_{};  // Each is set once, before its host is added to `down_`.
 };

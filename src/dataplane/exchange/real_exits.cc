@@ -26,14 +26,17 @@ RealHandle RealExits::unwrap(Packet packet, RunTime time) {
 }
 
 void RealExits::drop(RealHandle packet, Fate fate, Detail detail) {
-  if (RealHandle notice = packet->detached_by ? pool_.take() : nullptr) {
-    notice->entry = packet->entry;
-    notice->node = NodeId{};  // A frame needs some router, and a cell may drop a packet at none.
-    notice->detached_by = packet->detached_by;
-    const HostId home = setup_.home_of(*packet);
-    exchange_.real_to(home, Bound::kDropped).post(std::move(notice)).reset();
-  }
+  free_payload(*packet);
   edge_->drop(std::move(packet), fate, detail);
+}
+
+void RealExits::drop_without_room(const RealPacket& packet) {
+  free_payload(packet);
+  setup_.recorder.write(ending_of(packet, Fate::kQueueFull, Detail::kEmulator));
+}
+
+void RealExits::free_payload(const RealPacket& packet) {
+  if (packet.detached_by) exchange_.note_dropped(setup_.home_of(packet), {packet.entry, *packet.detached_by});
 }
 
 void RealExits::send_to_host(RealHandle packet, HostId host, Bound bound) {

@@ -25,6 +25,8 @@ class RealExits {
 
   // Closes its account, and frees its payload wherever that is.
   void drop(RealHandle packet, Fate fate, Detail detail);
+  // The same for one that has come from another host, and has got no buffer. The caller counts it.
+  void drop_without_room(const RealPacket& packet);
   // Queues it for another host, or drops it if that host is lost.
   void send_to_host(RealHandle packet, HostId host, Bound bound);
   // It reached its last router at `reached`, and enters its endpoint's link at `enters`. The edge takes it
@@ -40,6 +42,7 @@ class RealExits {
   std::optional<Packet> expire(Packet packet, RunTime time, RunTime answered);
 
  private:
+  void free_payload(const RealPacket& packet);
   uint32_t cell_for(const RealPacket& packet) const;
 
   const EngineSetup& setup_;

@@ -114,20 +114,18 @@ bool PeerIntake::take_real(Peer& peer, std::string_view& frame) {
   if (*bound == Bound::kPayload) {
     payloads_.keep(decoded);
   } else if (*bound == Bound::kDropped) {
-    forget_payload(decoded);
+    if (decoded.detached_by) forget_payload({decoded.entry, *decoded.detached_by});
   } else if (++peer.real_received; packet) {
     peer.waiting.emplace_back(std::move(packet), *bound);
   } else {
-    setup_.recorder.write(ending_of(spare, Fate::kQueueFull, Detail::kEmulator));
+    real_exits_.drop_without_room(spare);
     ++real_without_room_;
-    if (setup_.home_of(spare) == setup_.host) forget_payload(spare);
   }
   return true;
 }
 
-void PeerIntake::forget_payload(const RealPacket& dropped) {
-  if (!dropped.detached_by) return;
-  exchange_.is_lost(*dropped.detached_by) ? payloads_.erase(dropped.entry) : payloads_.forget(dropped.entry);
+void PeerIntake::forget_payload(const Exchange::Dropped& dropped) {
+  exchange_.is_lost(dropped.detached_by) ? payloads_.erase(dropped.entry) : payloads_.forget(dropped.entry);
 }
 
 // On its destination's host a packet always has its payload.
@@ -157,7 +155,7 @@ void PeerIntake::let_in(HostId from) {
 void PeerIntake::lose(HostId peer) {
   Peer& lost = peers_[index_of(peer)];
   for (auto& [packet, bound] : std::exchange(lost.waiting, {}))
-    real_exits_.edge().drop(std::move(packet), Fate::kHostLost, Detail::kNone);
+    real_exits_.drop(std::move(packet), Fate::kHostLost, Detail::kNone);
   lost.latest = {kNever, kNever};
   let_in(peer);
   caught_up();
@@ -201,6 +199,7 @@ void PeerIntake::find_least_marks() {
 }
 
 void PeerIntake::caught_up() {
+  for (const Exchange::Dropped& dropped : exchange_.take_dropped(setup_.host)) forget_payload(dropped);
   for (const HostId peer : hosts_in(unsettled_)) let_in(peer);
   const RunTime earliest_held = route_held();
   excuse_resting();

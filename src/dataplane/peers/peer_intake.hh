@@ -50,7 +50,7 @@ class PeerIntake {
 
   std::optional<FrameMarks> check_crossings(const PackedCrossings& packets) const;
   bool take_real(Peer& peer, std::string_view& frame);
-  void forget_payload(const RealPacket& dropped);
+  void forget_payload(const Exchange::Dropped& dropped);
   void let_in(HostId from);
   bool try_to_deal(PackedCrossings& batch);
   RunTime route_held();

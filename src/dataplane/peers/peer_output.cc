@@ -78,6 +78,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
     append_real(*packet, bound, frame);
     if (bound <= Bound::kForEndpoint) ++peer.real_sent;
   }
+  append_dropped(to, frame);
   if (has_all_synthetic && has_all_queues && peer.real.empty()) {
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
                  std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped, if_resting};
@@ -88,6 +89,20 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
   peer.sent.made_at = std::chrono::steady_clock::now().time_since_epoch();
   seal_frame(peer.sent, frame);
+}
+
+// No mark waits for these.
+void PeerOutput::append_dropped(HostId to, std::string& frame) {
+  std::vector<Exchange::Dropped>& dropped = peers_[index_of(to)].dropped;
+  if (dropped.empty()) dropped = exchange_.take_dropped(to);
+  for (const size_t full = frame.size() + kFullFrame; !dropped.empty() && frame.size() < full;
+       dropped.pop_back()) {
+    RealPacket notice;
+    notice.entry = dropped.back().entry;
+    notice.node = NodeId{};  // A frame needs some router.
+    notice.detached_by = dropped.back().detached_by;
+    append_real(notice, Bound::kDropped, frame);
+  }
 }
 
 void PeerOutput::keep_up() { lookahead_.move_to(watermarks_.posted.least()); }

@@ -61,9 +61,11 @@ class PeerOutput {
     Nanos longest_step{};
     std::priority_queue<Awaited> awaited;
     std::deque<std::pair<RealHandle, Bound>> real;
+    std::vector<Exchange::Dropped> dropped;
     std::atomic<uint64_t> real_sent{0};
   };
 
+  void append_dropped(HostId to, std::string& frame);
   void gather_real(HostId to);
   void detach_payload(RealPacket& packet, HostId to);
   void note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const;

@@ -68,6 +68,27 @@ TEST_F(PayloadRoute, APayloadGoesAlthoughItsHostStandsStill) {
   EXPECT_THAT(sent_to(kHome), ElementsAre("payload"));
 }
 
+TEST_F(PayloadRoute, AHostWithNoRoomForAPacketTellsTheOneWithItsPayload) {
+  send();
+  std::string frame;
+  sender_.peer_port().collect(kNext, frame);
+  Engine& next = cluster_.engines[index_of(kNext)];
+  next.open_edge_port().advance({RunTime{20ms}});
+  std::vector<RealHandle> all;
+  while (RealHandle packet = next.real_pool().take()) all.push_back(std::move(packet));
+  ASSERT_TRUE(next.peer_port().receive(HostId{0}, frame));
+  EXPECT_EQ(next.totals().emulator_drops, 1U);
+
+  frame.clear();
+  next.peer_port().collect(kHome, frame);
+  std::string_view rest = frame;
+  std::vector<Crossing> crossings;
+  ASSERT_TRUE(open_frame(rest, crossings));
+  RealPacket notice;
+  EXPECT_EQ(take_real(rest, network_, notice), Bound::kDropped);
+  EXPECT_EQ(notice.detached_by, HostId{0});
+}
+
 TEST_F(PayloadRoute, NoneGoesAheadToAHostThatIsDownAndMightNeverHearOfItsDrop) {
   sender_.take_down(kHome, RunTime{1s});
   send();
