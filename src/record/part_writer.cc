@@ -129,8 +129,27 @@ struct PartWriter::State {
   void add(const Record& record) {
     remember(record);
     options.observe(record);
+    if (const auto* const loads = std::get_if<LinkLoads>(&record))
+      return add_in_pieces(*loads, &LinkLoads::links, {loads->start, loads->end});
+    if (const auto* const users = std::get_if<UserSecond>(&record))
+      return add_in_pieces(*users, &UserSecond::playbacks, {users->second, users->entry, users->tally});
     encoder.add(record);
     seal_if_full();
+  }
+
+  // For a record whose list could outgrow a block. `piece` is all of it but that.
+  template <typename Kind, typename Item>
+  void add_in_pieces(const Kind& whole, std::vector<Item> Kind::*list, Kind piece) {
+    constexpr size_t kMostInPiece = 100'000;
+    std::span<const Item> left = whole.*list;
+    do {
+      const std::span<const Item> some = left.first(std::min(left.size(), kMostInPiece));
+      left = left.subspan(some.size());
+      (piece.*list).assign(some.begin(), some.end());
+      encoder.add(piece);
+      seal_if_full();
+      if constexpr (requires { piece.tally; }) piece.tally = {};
+    } while (!left.empty());
   }
 
   void remember(const Record& record) {

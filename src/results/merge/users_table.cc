@@ -14,6 +14,9 @@
 namespace skein {
 namespace {
 
+// A sum of nanoseconds over millions of users may not fit 64 bits.
+std::string scaled(uint64_t sum, const char* zeros) { return std::to_string(sum) + (sum == 0 ? "" : zeros); }
+
 std::string name_of_side(const Scenario& scenario, const Traffic& traffic, bool is_sender) {
   const UserSettings& users = *traffic.users;
   if (users.along) return scenario.endpoints[is_sender ? users.along->front() : users.along->back()].name;
@@ -69,9 +72,10 @@ class UserSums {
     for (const auto& [place, tally] : std::exchange(open_rows_, {})) {
       if (tally == UserTally{}) continue;
       append_row(rows_, place.first, place.second, tally.sent, tally.received, tally.marked, tally.found_lost,
-                 tally.confirmed_bytes, tally.timeouts, tally.round_trips, tally.round_trips_us * 1000,
-                 tally.objects_begun, tally.objects, tally.objects_us * 1000, tally.video_kbps * 1000,
-                 tally.stalls, tally.stalls_ms * 1'000'000);
+                 tally.confirmed_bytes, tally.timeouts, tally.round_trips,
+                 scaled(tally.round_trips_us, "000"), tally.objects_begun, tally.objects,
+                 scaled(tally.objects_us, "000"), tally.video_kbps * 1000, tally.stalls,
+                 scaled(tally.stalls_ms, "000000"));
       entries_[place.second].sum += tally;
     }
   }

@@ -9,6 +9,12 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// JSON's whole numbers end at 584 years.
+Json nanoseconds_in(uint64_t ms) {
+  constexpr uint64_t kNsInMs = 1'000'000;
+  return ms <= UINT64_MAX / kNsInMs ? Json(ms * kNsInMs) : Json(static_cast<double>(ms) * kNsInMs);
+}
+
 }  // namespace
 
 Json users_json(std::span<const UserSummary> users, RunTime end, bool is_whole) {
@@ -53,7 +59,7 @@ Json users_json(std::span<const UserSummary> users, RunTime end, bool is_whole) 
     if (entry.model == "video") {
       json.update({{"video_bps", mean(tally.video_kbps, tally.objects, 1e3)},
                    {"stalls", tally.stalls},
-                   {"stalled_ns", tally.stalls_ms * 1'000'000}});
+                   {"stalled_ns", nanoseconds_in(tally.stalls_ms)}});
     }
     all.push_back(std::move(json));
   }

@@ -37,6 +37,30 @@ struct Collector {
   std::vector<Record> records;
 };
 
+TEST(PartWriter, CutsRecordsThatNoBlockCouldHold) {
+  constexpr uint64_t kLarge = uint64_t{1} << 62;
+  constexpr size_t kLinks = 1'500'001, kViewers = 7'000'000;
+  Collector collector;
+  PartWriter writer({.sink = std::ref(collector)});
+  writer.append(LinkLoads{
+      run_time(1), run_time(2),
+      std::vector(kLinks, LinkLoad{.tally = {kLarge, kLarge, kLarge, kLarge}, .rate_bps = kLarge})});
+  writer.append(UserSecond{3, 4, {.sent = 5}, std::vector(kViewers, Playback{UINT32_MAX, UINT32_MAX})});
+  writer.close(run_time(2));
+
+  size_t links = 0, viewers = 0, sent = 0;
+  for (const LinkLoads& loads : collector.all<LinkLoads>()) {
+    EXPECT_EQ(std::pair(loads.start, loads.end), std::pair(run_time(1), run_time(2)));
+    links += loads.links.size();
+  }
+  for (const UserSecond& users : collector.all<UserSecond>()) {
+    EXPECT_EQ(std::pair(users.second, users.entry), std::pair(3U, 4U));
+    viewers += users.playbacks.size();
+    sent += users.tally.sent;
+  }
+  EXPECT_EQ(std::tuple(links, viewers, sent), std::tuple(kLinks, kViewers, size_t{5}));
+}
+
 TEST(PartWriter, KeepsEachThreadsRecordsInOrder) {
   constexpr uint32_t kThreads = 4, kEach = 2000;
   const auto payload = [](int64_t number) { return std::string(number % 97, static_cast<char>(number)); };

@@ -151,6 +151,15 @@ TEST(FiguresAfterFaults, HaveTheStallsOfALostHostsViewersAndNotTheirOpenObjects)
                                    testing::EndsWith(",2,28000000000")));
 }
 
+TEST(FiguresAfterFaults, HaveStallsThatAddUpToMoreNanosecondsThan64BitsHold) {
+  FakeRun run(1, with_viewers);
+  run.hosts[0].add(UserSecond{0, 0, {.stalls = 1'000'000, .stalls_ms = 19'000'000'000'000}});
+  run.end_all();
+  const Summary summary = run.merge();
+  EXPECT_THAT(run.rows("users.csv"), testing::ElementsAre(testing::EndsWith(",19000000000000000000")));
+  EXPECT_EQ(users_json(summary.users, summary.time, true).at(0).at("stalled_ns").get<double>(), 1.9e19);
+}
+
 TEST(FiguresAfterFaults, HaveOneRowForEachOfADeadHostsLastEntries) {
   FakeRun run(2);
   const Entry recorded = run.enter(1, 0, at_ms(5));
