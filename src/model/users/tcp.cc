@@ -134,6 +134,9 @@ TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control c
   const uint32_t earlier = in_flight() - data_in_flight();
   settled_ += came + lost;
   lost_ += lost;
+  // Numbers wrap, so one that is long past must not seem to come again.
+  constexpr uint32_t kLongAgo = 1 << 30;
+  if (is_past(first_after_reduction_ + kLongAgo)) first_after_reduction_ += kLongAgo / 2;
   if (is_done() || came + lost + late == 0) return {};
   if (round_trip_us_ == 0) return end_handshake({.lost = lost}, now, control);
 

@@ -63,6 +63,15 @@ TEST(Tcp, AHandshakeIsFollowedByTenPacketsAndThenTwiceAsMany) {
   for (const size_t packets : {1, 10, 20, 40, 80}) EXPECT_EQ(path.round(), packets);
 }
 
+// It takes half a minute, since every packet must be sent.
+TEST(Tcp, DISABLED_AWindowHoldsAsItsNumbersWrap) {
+  Lockstep path{Control::kCubic};
+  while (path.confirmed < (uint64_t{1} << 32) + 4 * tcp::kLargestWindow) {
+    const double window = std::max(path.sender.window(), 1.0);
+    ASSERT_LE(path.round(), window) << path.confirmed;
+  }
+}
+
 TEST(Tcp, AllLossesOfOneWindowReduceItOnce) {
   for (const auto& [control, factor] : {std::pair{Control::kCubic, 0.7}, {Control::kReno, 0.5}}) {
     Lockstep path{control};
