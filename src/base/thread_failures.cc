@@ -48,11 +48,15 @@ void guarded(const std::function<void()>& work) noexcept {
   }
 }
 
+// std::thread throws this code with no word of what was tried.
+bool is_lack_of_threads(const std::exception& error) {
+  return error.what() == std::make_error_code(std::errc::resource_unavailable_try_again).message();
+}
+
 std::string cause_of(const std::exception& error) {
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr)
     return "out of memory; use a smaller scenario, or raise `ulimit -v`";
-  // std::thread throws this code with no word of what was tried.
-  if (error.what() == std::make_error_code(std::errc::resource_unavailable_try_again).message())
+  if (is_lack_of_threads(error))
     return "cannot start a thread; raise `ulimit -u`, `ulimit -v` or the container's limit on processes";
   return error.what();
 }

@@ -28,6 +28,7 @@ bool note_failure(const std::exception_ptr& failure) noexcept;
 // For a thread's whole body, and for work in a destructor. What it throws is noted, or else ends the process.
 void guarded(const std::function<void()>& work) noexcept;
 
+bool is_lack_of_threads(const std::exception& error);
 // what(), but in plain words for a lack of memory or of threads.
 std::string cause_of(const std::exception& error);
 

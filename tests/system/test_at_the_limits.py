@@ -1,7 +1,8 @@
-"""Queues and flows at the largest sizes that a scenario allows. No clock is read."""
+"""Queues, flows and gateways at the largest sizes that a scenario allows. No clock is read."""
 
 import pytest
 from support.offline import SHELL
+from support.program import BAD_INPUT, DEGRADED
 from support.scenario import scenario
 
 
@@ -61,3 +62,28 @@ def test_one_flow_offers_its_rate_up_to_a_packet_a_nanosecond(skein, gbps, burst
     periods = {"on": "1 h", **bursts} if bursts else {}
     expected = gbps * 1e9 / 512 * 0.001
     assert abs(offered(rate=f"{gbps} Gbit/s", **periods) - expected) < 4 * expected**0.5
+
+
+def crowd_of_gateways(count, **settings):
+    return scenario(
+        duration="1 s",
+        time={"dilation": 0},
+        shells=[SHELL],
+        endpoints=[],
+        gateways=[{"name": f"g{at}", "lat": 48 + at / 10_000, "lon": 8} for at in range(count)],
+        **settings,
+    )
+
+
+def test_a_gateway_that_no_satellite_has_room_for_is_refused(skein):
+    skein.run(crowd_of_gateways(250, gateway={"antennas": 100}), "--offline")
+    crowd = skein.write(crowd_of_gateways(251, gateway={"antennas": 100}))
+    for command in (("check",), ("run", "--offline")):
+        assert "at most 250 gateways" in skein(*command, crowd, expect=BAD_INPUT).stderr
+
+
+def test_a_gateway_that_is_crowded_out_later_degrades_the_run(skein):
+    away = [{"at": "0 s", "until": "500 ms", "node": "g7", "down": True}]
+    settings = crowd_of_gateways(251, gateway={"antennas": 100}, events=away)
+    result = skein.run(settings, "--offline", "--hosts", 2, expect=DEGRADED)
+    assert ["has no link at 0.5 s" in reason for reason in result.summary["reasons"]] == [True]

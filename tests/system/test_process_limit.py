@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from support import program
 from support.cluster import LocalCluster
 from support.program import Skein
 from support.scenario import scenario
+from support.waiting import wait_until
 from test_shortages import on_two_cores
 from test_standard_streams import wait_for_files
 
@@ -72,3 +74,26 @@ def test_a_host_that_can_start_no_thread_still_ends_its_applications(limited):
     limit_host(300)
     (limited.folder / "freed").touch()
     assert run.result().summary["stopped"] is None
+
+
+def test_ctrl_c_stops_a_run_whose_client_and_host_can_start_no_thread(limited):
+    """As root's cannot when applications have filled their container."""
+    as_user = limited.as_user
+    command = "trap 'touch ending; until [ -e freed ]; do sleep 0.1; done; exit' INT; touch ready; sleep 600"
+    run = limited.start_run(
+        scenario(duration="600 s", grace="60 s", apps=[{"on": "london", "command": command}])
+    )
+    wait_for_files(limited, "ready")
+    wait_until(lambda: " of 600 s" in run.stderr, "a line of progress")
+    own = [pid for pid in limited.processes() if Path(f"/proc/{pid}/exe").resolve() == program.PROGRAM]
+
+    def limit(threads):
+        for pid in own:
+            limited.spawn([*as_user, "prlimit", "--pid", pid, f"--nproc={threads}:"], "limit").wait()
+
+    limit(1)
+    run.signal(signal.SIGINT)
+    wait_until(lambda: (limited.folder / "ending").exists() or run.status is not None, "the stop")
+    limit(300)
+    (limited.folder / "freed").touch()
+    assert run.result().summary["stopped"]["reason"] == "asked"

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <utility>
 
+#include "base/errors.hh"
 #include "base/thread_pool.hh"
 #include "cluster/capacity/fades.hh"
 #include "cluster/capacity/phases.hh"
@@ -251,6 +252,8 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
     double cpu_s = timed(build);
     const SlotSize size = size_of(network, *epoch.slot);
     check_timeline_fits(network, {}, size);
+    if (const auto crowded = found.slots == 0 ? find_crowded_out_gateway(network, *epoch.slot) : std::nullopt)
+      throw InputError(*crowded);
     double reading_s = 0;
     cpu_s += timed([&] {
       builder.slots().route_in_parts([&](ColumnRange columns) {

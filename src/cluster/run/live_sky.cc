@@ -11,6 +11,8 @@ namespace {
 
 // No lag that comes later than this after a takeover is put down to it.
 constexpr Nanos kToSettle = std::chrono::seconds{1};
+// A lost host's satellites go down and come back within this, however long slots take to build.
+constexpr Nanos kLongestToReturn = std::chrono::milliseconds{700};
 
 }  // namespace
 
@@ -39,8 +41,9 @@ RunTime LiveSky::drawn_once_agreed() const {
 // workers wait.
 uint64_t LiveSky::hold(uint64_t not_before) {
   Timeline& timeline = engine_.timeline();
-  const RunTime ready = drawn_once_agreed() + timeline.rebuild_time() * 5 / 4;
-  return timeline.hold(std::max(not_before, network_.epoch_at(ready) + 1));
+  Nanos to_build = timeline.rebuild_time() * 5 / 4;
+  if ((lost_ & ~taken_down_) != 0) to_build = std::min(to_build, kLongestToReturn / 2);
+  return timeline.hold(std::max(not_before, network_.epoch_at(drawn_once_agreed() + to_build) + 1));
 }
 
 uint64_t LiveSky::hold_births() { return network_.epoch_at(engine_.birth_gaps().hold(drawn_once_agreed())); }
@@ -83,6 +86,7 @@ uint32_t LiveSky::spare_time() const {
 
 // The others can be no more than a lookahead ahead of the hindmost.
 void LiveSky::note_loss(HostId peer) {
+  lost_ |= only(peer);
   RunTime& heard = heard_until_[index_of(peer)];
   heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
   note_pace();
@@ -93,9 +97,8 @@ void LiveSky::note_pace() { allowance_.look(clock_.now(), engine_.progress()); }
 
 // Two slots must be built first. If that takes too long, the workers wait for the second.
 uint64_t LiveSky::first_return() const {
-  constexpr Nanos kLongest = std::chrono::milliseconds{700};
   return network_.epoch_at(drawn_once_agreed() +
-                           std::min(engine_.timeline().rebuild_time() * 5 / 2, kLongest)) +
+                           std::min(engine_.timeline().rebuild_time() * 5 / 2, kLongestToReturn)) +
          1;
 }
 

@@ -76,7 +76,7 @@ class LiveSky final : public ChangeTarget {
   std::vector<RunTime> heard_until_, back_at_;  // For each host that is lost.
   double load_ = 0;
   RunTime skipped_until_{};
-  HostSet taken_down_ = 0;
+  HostSet lost_ = 0, taken_down_ = 0;
   SkipAllowance allowance_;
   AnswerGate answers_{plan_, network_, engine_.timeline()};
   // Since the hold began.

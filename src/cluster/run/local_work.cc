@@ -41,6 +41,8 @@ bool LocalWork::keep_records(RunTime end) {
 
 std::optional<MoveRequest> LocalWork::better_placement(std::span<const Progress> hosts) {
   if (plan_.no_moves || !layout_->placement.cutter) return std::nullopt;
+  // With slack, a move would make a table's packets fare by the machine's speed.
+  if (plan_.replay && !control_) return std::nullopt;
   if (!balance_) {
     balance_.emplace(plan_, *layout_,
                      Circumstances{.offline = plan_.offline || layout_->placement.front,
@@ -48,8 +50,13 @@ std::optional<MoveRequest> LocalWork::better_placement(std::span<const Progress>
                                    .share_a_machine = peers_.mesh().is_one_machine(),
                                    .has_slack = layout_->network.scenario().background.has_slack()});
   }
-  return balance_->look(hosts, sky_->placement(), sky_->placed_at(),
-                        shard_->engine().timeline().rebuild_time());
+  try {
+    return balance_->look(hosts, sky_->placement(), sky_->placed_at(),
+                          shard_->engine().timeline().rebuild_time());
+  } catch (const std::system_error& error) {
+    if (!is_lack_of_threads(error)) throw;
+    return std::nullopt;  // The applications have taken them all, so this move is left out.
+  }
 }
 
 bool LocalWork::record_seconds(RunTime end) {
@@ -63,8 +70,18 @@ bool LocalWork::record_seconds(RunTime end) {
     record_usage();
     recorded = checkpoint.time;
   }
-  if (recorded) part_.writer().append(NodeTable{shard_->engine().take_node_counts(), *recorded});
+  if (recorded) record_node_counts(*recorded, /*is_last=*/false);
   return recorded.has_value();
+}
+
+// With a lead they are the background's. They wait for the checkpoint that has the same packets, so that a
+// part that breaks off counts no more at its routers than in its totals.
+void LocalWork::record_node_counts(RunTime time, bool is_last) {
+  Engine& engine = shard_->engine();
+  const RunTime counted = header_.background.has_lead() ? std::max(time, engine.workers_progress()) : time;
+  node_counts_.push_back({engine.take_node_counts(), counted});
+  for (; !node_counts_.empty() && (is_last || node_counts_.front().time <= time); node_counts_.pop_front())
+    part_.writer().append(std::move(node_counts_.front()));
 }
 
 void LocalWork::record_waits(RunTime end) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <future>
 #include <optional>
 
@@ -33,8 +35,8 @@ class LocalWork final : public RunWork {
   LocalWork(const HostContext& host, const RunPlan& plan);
   ~LocalWork() override;
 
-  // Connects to the others, builds the shard and saves the scenario.
-  RunRules prepare();
+  // Connects to the others, builds the shard and saves the scenario. A run that is to stop gains no lead.
+  RunRules prepare(const std::function<bool()>& is_to_stop);
 
   HostId self() const { return self_; }
   Peers& peers() { return peers_; }
@@ -87,12 +89,13 @@ class LocalWork final : public RunWork {
  private:
   void build();
   void start_control(const Cores& cores);
-  void gain_lead();
+  void gain_lead(const std::function<bool()>& is_to_stop);
   void save_scenario();
   void stand_by_to_stop_applications();
   void give_grace(Nanos grace);
   void hurry_long_drain();
   bool record_seconds(RunTime end);
+  void record_node_counts(RunTime time, bool is_last);
   void record_waits(RunTime end);
   void record_loads(RunTime end);
   void report_loads(std::span<const LinkLoads> shares);
@@ -116,6 +119,7 @@ class LocalWork final : public RunWork {
   std::optional<StealMeter> steal_;
   std::optional<CrowdingMeter> crowding_;
   CoreWaitMeter core_waits_;
+  std::deque<NodeTable> node_counts_;
   std::optional<std::promise<Nanos>> grace_;  // What apps_ending_ waits for, until it is given.
   std::future<std::vector<AppOutcome>> apps_ending_;
   std::future<void> entry_closing_;

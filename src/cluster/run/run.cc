@@ -24,7 +24,7 @@ void HostRun::prepare() {
   const UnpackingStop unpacking{[this] { return stop_wanted_ || abandoned_; }};
   if (self() == HostId{0})
     start_watch_.emplace(store_, id(), replicator_ != nullptr && plan_.hosts.size() > 1);
-  RunRules rules = work_.prepare();
+  RunRules rules = work_.prepare([this] { return stop_wanted_ || abandoned_; });
   rules.before_start = [this] { start_watch_->allow_start(); };
   enrolment_.emplace(store_, id(), self(), replicator_ != nullptr ? replicator_->disks() : Roll{});
   {

@@ -91,7 +91,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
                    std::bind_front(&PartWriter::append_all, &writer));
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});
-  writer.append(NodeTable{shard_->engine().take_node_counts(), finished_at_});
+  record_node_counts(finished_at_, /*is_last=*/true);
   part_.save_app_files(unwritten);
   peers_.mirror_feed().catch_up();
 }

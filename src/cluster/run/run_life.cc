@@ -124,7 +124,7 @@ void RunLife::look_after_run() {
   for (const Stop& stop : std::exchange(stops_, {})) {
     // One for falling behind is dated long before it was made.
     if (stop.reason != Stop::Reason::kBehind) first_stop_ = std::min(first_stop_, stop.time);
-    if (is_stopped() || stop.time >= end_) continue;
+    if (stop.time >= end_ || (is_stopped() && stop.reason != Stop::Reason::kBehind)) continue;
     // A peer may have no link left to the host that it came from.
     transport_.broadcast(stop);
     end_early(stop);
@@ -165,8 +165,8 @@ void RunLife::check_own_health() {
     lag_limit_.excuse(last_awake_ - rules_.timeout.suspect_after(), awake);
   last_awake_ = awake;
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
-  if (is_stopped()) return;
 
+  // The limit holds after a stop too, until the packets have got that far.
   const RunTime progress = work_.progress();
   const RunTime peers_progress = rules_.offline ? kNever : transport_.peers_progress();
   lag_limit_.note_progress(awake, std::min(progress, peers_progress));
@@ -178,6 +178,8 @@ void RunLife::check_own_health() {
     stops_.push_back(
         {Stop::Reason::kBehind, progress,
          fmt::format("packets from other hosts reached {} over 5 s late", name_of(rules_.self))});
+  } else if (is_stopped()) {
+    return;
   } else if (std::exchange(asked_, std::nullopt)) {
     stops_.push_back({Stop::Reason::kAsked, awake});
   } else if (have_ending_apps_ended()) {

@@ -67,7 +67,7 @@ LocalWork::~LocalWork() {
 }
 
 // Connecting comes first, so that the others hear at once if this host fails to build its shard.
-RunRules LocalWork::prepare() {
+RunRules LocalWork::prepare(const std::function<bool()>& is_to_stop) {
   try {
     peers_.mesh().connect(after(kConnectWithin));
   } catch (const WireError& error) {
@@ -75,7 +75,7 @@ RunRules LocalWork::prepare() {
   }
   build();
   stand_by_to_stop_applications();
-  if (layout_->placement.front && !plan_.offline) gain_lead();
+  if (layout_->placement.front && !plan_.offline) gain_lead(is_to_stop);
   failures_.check();
   save_scenario();
   const Scenario& scenario = layout_->network.scenario();
@@ -88,7 +88,7 @@ RunRules LocalWork::prepare() {
           .duration = layout_->end.time_since_epoch(),
           .offline = plan_.offline,
           .stop_on_host_loss = scenario.stop_on_host_loss,
-          .is_replay = plan_.replay && !starts_controller(plan_, scenario),
+          .is_replay = plan_.replay && !plan_.replay->run.empty() && !starts_controller(plan_, scenario),
           .timeout = {plan_.host_timeout},
           .ending_apps = std::move(ending_apps),
           .start_period = scenario.handover.wall_clock ? scenario.handover.slot : 1ns,
@@ -138,12 +138,12 @@ void LocalWork::build() {
 }
 
 // RunLife refuses to start once a host is lost.
-void LocalWork::gain_lead() {
+void LocalWork::gain_lead(const std::function<bool()>& is_to_stop) {
   Mesh& mesh = peers_.mesh();
   Engine& engine = shard_->engine();
   engine.run_ahead(mesh.frame_tasks());
   if (plan_.hosts.size() > 1) mesh.start(engine.peer_port());
-  while (!engine.is_ahead() && mesh.lost() == 0 && !mesh.was_paused()) {
+  while (!engine.is_ahead() && mesh.lost() == 0 && !mesh.was_paused() && !is_to_stop()) {
     failures_.check();
     std::this_thread::sleep_for(1ms);
   }

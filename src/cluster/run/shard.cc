@@ -6,6 +6,7 @@
 #include "cluster/run/answer_gate.hh"
 #include "model/placement/front_placement.hh"
 #include "model/scenario/devices.hh"
+#include "model/topology/router_links.hh"
 #include "model/traffic/least_sample.hh"
 
 namespace skein {
@@ -91,7 +92,7 @@ ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bo
       demand(network),
       placement(place(network, demand, plan.hosts,
                       with_forms(exchange(own_power(*this, plan, host, has_network)), plan),
-                      is_cut_again(plan, network))),
+                      is_cut_again(plan, network), plan.no_moves)),
       threads(
           plan_threads(network, demand, placement,
                        thread_request(network, plan, host, has_network, placement.shares[index_of(host)]))),
@@ -104,13 +105,17 @@ Shard::Shard(const ShardSetup& setup)
       clock_(setup.clock),
       part_(setup.recorder),
       keeps_time_(!setup.plan.offline),
+      is_first_host_(setup.host == HostId{0}),
       environment_(setup.plan.environment.empty() ? own_environment() : setup.plan.environment),
       fence_(setup.tenure),
       engine_(engine_setup(setup, fence_)),
       cursor_(engine_.timeline()) {
+  if (const auto crowded = find_crowded_out_gateway(layout_.network, *cursor_.at(RunTime{}).slot))
+    throw InputError(*crowded);
   if (setup.plan.replay) {
     part_.stop_at(layout_.end);
-    engine_.stop_traffic(layout_.end);
+    // As the run stopped, its background was up to a lead further on.
+    engine_.stop_traffic(layout_.end + layout_.network.scenario().background.lead);
   }
   if (layout_.placement.front.value_or(setup.host) != setup.host) {
     followed_epochs_.emplace(1, part_);
@@ -201,6 +206,12 @@ void Shard::close_entry() {
   if (edge_) edge_->close_entry();
 }
 
+std::vector<std::string> Shard::doubts() const {
+  std::vector<std::string> doubts = edge_ ? edge_->doubts() : std::vector<std::string>{};
+  if (crowded_ && is_first_host_) doubts.push_back(*crowded_);
+  return doubts;
+}
+
 void Shard::refuse_guests() {
   const std::lock_guard lock(guests_mutex_);
   takes_guests_ = false;
@@ -254,6 +265,8 @@ std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
     if (epoch == nullptr) break;
     if (followed_epochs_ && epoch->start < RunTime{layout_.network.scenario().duration})
       followed_epochs_->apply(0, *epoch, epoch->start, /*waited=*/false, /*is_after_end=*/false);
+    if (epoch->start == epoch->slot->start && epoch->start < end_ && !crowded_)
+      crowded_ = find_crowded_out_gateway(layout_.network, *epoch->slot);
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
     if (epoch->start < end_ || (edge_ && epoch->start > end_)) paths_.sample(*epoch, paths);

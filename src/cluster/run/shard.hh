@@ -65,7 +65,7 @@ class Shard {
   // These two do what Edge's stop_apps and close_entry describe, and may run beside the run's thread.
   std::vector<AppOutcome> stop_applications(Nanos grace);
   void close_entry();
-  std::vector<std::string> doubts() const { return edge_ ? edge_->doubts() : std::vector<std::string>{}; }
+  std::vector<std::string> doubts() const;
   const Scratch* lend_scratch() const { return edge_ ? edge_->lend_scratch() : nullptr; }
   std::error_code keep_scratch() const { return edge_ ? edge_->keep_scratch() : std::error_code{}; }
   bool has_packets_to_replay() const { return replay_edge_ && !replay_edge_->is_spent(); }
@@ -105,7 +105,8 @@ class Shard {
   const ShardLayout& layout_;
   const RunClock& clock_;
   PartWriter& part_;
-  const bool keeps_time_;
+  const bool keeps_time_, is_first_host_;
+  std::optional<std::string> crowded_;  // Of the first gateway that found no room on any satellite.
   std::optional<Ledger>
       followed_epochs_;  // Another host has the front. They are recorded as that passes them.
   HostSet without_notices_ = 0;

@@ -299,11 +299,7 @@ void Engine::start(EdgePort* edge, std::vector<Task*> tasks) {
   });
 }
 
-// The background may be a whole lead further on, and a replay must have the same.
-void Engine::stop_traffic(RunTime time) {
-  const Nanos lead = parts_->setup.network.scenario().background.lead;
-  parts_->births.stop_at(std::min(time, kNever - lead) + lead);
-}
+void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }
 
 void Engine::lose(HostId peer) {
   if (parts_->feed_port) parts_->feed_port->lose(peer);

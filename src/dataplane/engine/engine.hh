@@ -41,8 +41,8 @@ class Engine {
   // Workers wait for run time 0. `edge` may be null if there is no real packet. The threads also run
   // `tasks`, until finish().
   void start(EdgePort* edge, std::vector<Task*> tasks = {});
-  // Offers no synthetic packet more than 2 ms after `time`. A lead adds to that. Without this call they stop
-  // at the scenario's duration.
+  // Offers no synthetic packet more than 2 ms after `time`, or after where the workers have got. Without
+  // this call they stop at the scenario's duration.
   void stop_traffic(RunTime time);
   // From now on this peer is not waited for, and packets for its nodes are host_lost.
   void lose(HostId peer);

@@ -23,7 +23,10 @@ class FeedPort final : public PeerPort {
   RunTime progress() const noexcept override { return background_.progress(); }
   bool is_held_up() const noexcept override { return background_.is_held_up(); }
   bool may_need(HostSet peers) const noexcept override;
-  bool is_urgent() const noexcept override { return false; }
+  // A longer lead outlasts the half second in which a broken link moves to a relay.
+  bool is_urgent() const noexcept override {
+    return setup_.network.scenario().background.lead < std::chrono::seconds{1};
+  }
   Nanos patience() const noexcept override { return background_.patience(); }
   RunTime peers_progress() const noexcept override { return background_.peers_progress(); }
 

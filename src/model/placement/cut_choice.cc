@@ -88,9 +88,10 @@ ChosenCut choose_cut(const PlaneSurvey& survey, std::span<const double> speeds, 
   const Judge judge{survey, strain};
   std::vector<Option> options = sketch_options(survey, speeds, judge);
   const auto leaves_a_host_out = [&](const Option& option) { return option.cutter.groups() < speeds.size(); };
-  if (std::ranges::any_of(options,
-                          [&](const Option& one) { return !leaves_a_host_out(one) && one.waiting < 1; }))
-    std::erase_if(options, leaves_a_host_out);
+  const auto serves_all = [&](const Option& one) {
+    return !leaves_a_host_out(one) && (strain.uses_every_host || one.waiting < 1);
+  };
+  if (std::ranges::any_of(options, serves_all)) std::erase_if(options, leaves_a_host_out);
 
   std::optional<Option> by_traffic;
   if (strain.slack > Nanos{0} && !survey.traffic.empty()) {

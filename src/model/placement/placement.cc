@@ -43,7 +43,7 @@ void follow_cuts(const Network& network, Placement& placement) {
 }  // namespace
 
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
-                std::span<const HostPower> powers, bool is_cut_again) {
+                std::span<const HostPower> powers, bool is_cut_again, bool uses_every_host) {
   Placement placement{.hosts = static_cast<unsigned>(host_names.size())};
   HostSet slow = 0;
   std::vector<HostId> working;
@@ -82,7 +82,9 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
                                        is_cut_again && !is_light(demand) ? kBetweenCuts : Nanos::max());
   const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, placement.surveyed,
                                            std::min(usable_cores(), kMostThreads));
-  ChosenCut cut = choose_cut(survey, working_speeds, strain_of(network, demand, powers, total));
+  Strain strain = strain_of(network, demand, powers, total);
+  strain.uses_every_host = uses_every_host;
+  ChosenCut cut = choose_cut(survey, working_speeds, strain);
   for (HostId& host : cut.host_of) host = working[index_of(host)];
   std::vector<double> work = cut.for_moves.loads(cut.host_of, speeds);
   for (size_t host = 0; host < work.size(); ++host) work[host] *= speeds[host];

@@ -39,6 +39,7 @@ struct Placement {
 // start. Throws InputError if an endpoint asks for a host that is not in `host_names`, or if the scenario's
 // cuts need more hosts.
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
-                std::span<const HostPower> powers = {}, bool is_cut_again = false);
+                std::span<const HostPower> powers = {}, bool is_cut_again = false,
+                bool uses_every_host = false);
 
 }  // namespace skein

@@ -1,5 +1,7 @@
 #include "model/topology/router_links.hh"
 
+#include <fmt/format.h>
+
 #include <numeric>
 #include <utility>
 
@@ -144,6 +146,33 @@ void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoc
     --free_ports_[seen.satellite];
     pairs_.push_back({seen.satellite, index_of(node)});
   }
+}
+
+std::optional<std::string> find_crowded_out_gateway(const Network& network, const Slot& slot) {
+  if (network.scenario().format < 12 || network.gateways() == 0) return std::nullopt;
+  const auto links_of = [&](uint32_t router) {
+    return slot.first_link[router + 1] - slot.first_link[router];
+  };
+  const Horizon horizon{network.scenario().gateway.reach};
+  const Calendar& calendar = *slot.version.calendar;
+  const uint64_t epoch = network.epoch_at(slot.start);
+  for (uint32_t satellite = 0; satellite < network.satellites(); ++satellite) {
+    if (links_of(satellite) < RouterLinks::kMostGroundLinks) continue;
+    const Vec3 first = network.position(calendar.stretch_start(epoch), NodeId{satellite}),
+               last = network.position(calendar.stretch_end(epoch), NodeId{satellite});
+    for (uint32_t gateway = 0; gateway < network.gateways(); ++gateway) {
+      const NodeId node = network.gateway_node(gateway);
+      const Site& site = network.gateway_site(gateway);
+      if (links_of(index_of(node)) > 0 || !horizon.admits({site, first}) || !horizon.admits({site, last}) ||
+          calendar.is_severed(NodeId{satellite}, node, epoch, epoch))
+        continue;
+      return fmt::format(
+          "gateways: {} has no link at {:g} s, since a satellite takes at most {} gateways and those in its "
+          "view are full; spread the gateways out, or lower gateway.antennas",
+          network.name(node), to_seconds(slot.start.time_since_epoch()), RouterLinks::kMostGroundLinks);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace skein

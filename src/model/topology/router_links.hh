@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "model/scenario/limits.hh"
@@ -44,5 +46,9 @@ class RouterLinks {
       followed_;  // For each gateway, the satellites that Hypatia's rows gave it.
   std::vector<uint32_t> free_ports_, next_link_;
 };
+
+// What to tell the user if a gateway has no link, and sees a satellite that can take no more. Formats before
+// 12 let that pass.
+std::optional<std::string> find_crowded_out_gateway(const Network& network, const Slot& slot);
 
 }  // namespace skein

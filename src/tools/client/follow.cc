@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/thread_failures.hh"
 #include "tools/client/cluster_control.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/watcher.hh"
@@ -39,14 +40,15 @@ std::vector<Reply> follow(const HostDirectory& directory, const std::string& run
   for (auto heard = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     if (progress != nullptr && is_newly_interrupted())
       progress->say("stopping; interrupt again to leave now, and get the result later with `skein fetch`");
-    // Any host may be cut off as it is asked, so all are asked until the run is over.
-    if ((was_interrupted() || !to_stop.empty()) &&
-        (!stopping.valid() || stopping.wait_for(0s) == std::future_status::ready)) {
-      stopping = std::async(std::launch::async, [&, hosts = std::exchange(to_stop, {})] {
-        was_interrupted() ? ask_to_stop(directory, run) : ask_to_stop(directory, run, hosts);
-      });
-    }
     try {
+      if (was_interrupted()) watcher.ask_to_stop();
+      // Any host may be cut off as it is asked, so all are asked until the run is over.
+      if ((was_interrupted() || !to_stop.empty()) &&
+          (!stopping.valid() || stopping.wait_for(0s) == std::future_status::ready)) {
+        stopping = std::async(std::launch::async, [&, hosts = std::exchange(to_stop, {})] {
+          was_interrupted() ? ask_to_stop(directory, run) : ask_to_stop(directory, run, hosts);
+        });
+      }
       const std::optional<Status> status = watcher.poll();
       if (!status) return watcher.replies();
       to_stop = hosts_to_stop(*status, watcher.passed_on(), directory.cluster());
@@ -62,6 +64,9 @@ std::vector<Reply> follow(const HostDirectory& directory, const std::string& run
       }
       if (!worth_waiting(std::chrono::steady_clock::now() - heard >= watcher.timeout().length + kOutOfReach))
         return watcher.replies();
+    } catch (const std::system_error& error) {
+      // The applications share this machine's limit, and will end.
+      if (!is_lack_of_threads(error)) throw;
     }
   }
 }

@@ -150,6 +150,14 @@ std::optional<Status> Watcher::choose_host(Nanos patience) {
   return chosen;
 }
 
+void Watcher::ask_to_stop() {
+  try {
+    if (channel_) channel_->ask<Done>(AskStop{run_}, timeout_.client_patience());
+  } catch (const WireError&) {
+    channel_.reset();
+  }
+}
+
 ScenarioBundle Watcher::bundle() {
   ClusterResults results(directory_, std::vector{host_});
   return read_bundle(results, run_);

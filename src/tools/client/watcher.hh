@@ -26,6 +26,8 @@ class Watcher {
   // Status::summary is summary.json so far, with `name`, `time_ns` and each host's `state`.
   // If some hosts have finished the run, and others are silent, it calls `on_wait` and then waits for those.
   std::optional<Status> poll(const std::function<void()>& on_wait = {});
+  // Asks the last poll's host, which passes it on. It takes no new thread, here or there.
+  void ask_to_stop();
   // The running scenario. Needs a poll that found a run.
   ScenarioBundle bundle();
 

@@ -176,6 +176,19 @@ TEST_F(FirstHost, FallingFiveSecondsBehindStopsTheRunWhereItHadGot) {
   EXPECT_THAT(stops_, ElementsAre(Field(&Stop::time, stuck_at_)));
 }
 
+TEST_F(FirstHost, ARunThatWasAskedToStopStillFallsOnlyFiveSecondsBehind) {
+  step();
+  stuck_at_ = RunTime{1s};
+  life_.ask_to_stop();
+  step(3s);
+  step(2900ms);
+  EXPECT_THAT(stops_, ElementsAre(Field(&Stop::reason, Stop::Reason::kAsked)));
+  step(200ms);
+  step(10s);
+  ASSERT_EQ(stops_.size(), 2U);
+  EXPECT_EQ(std::pair(stops_[1].reason, stops_[1].time), std::pair(Stop::Reason::kBehind, stuck_at_));
+}
+
 TEST_F(FirstHost, AStallIsExcusedOnlyUntilItHasBeenMadeUp) {
   step(1s);
   stuck_at_ = RunTime{1s};

@@ -29,6 +29,18 @@ std::vector<int> shares_of_a_chain(Nanos delay, size_t hosts, double busy) {
   return counts;
 }
 
+TEST(CutChoice, GivesEveryHostSatellitesIfAskedHoweverShortTheLinks) {
+  PlaneSurvey survey{.plane_of = {0, 1, 2, 3}, .work = {std::vector<double>(4, 1)}};
+  for (uint32_t satellite = 0; satellite < 3; ++satellite)
+    survey.neighbours.push_back({satellite, satellite + 1, 200us});
+  const auto on_first_host = [&](bool uses_every_host) {
+    const Strain strain{.trip = 1500us, .uses_every_host = uses_every_host};
+    return std::ranges::count(choose_cut(survey, std::vector<double>(2, 1), strain).host_of, HostId{0});
+  };
+  EXPECT_EQ(on_first_host(false) % 4, 0);
+  EXPECT_EQ(on_first_host(true), 2);
+}
+
 TEST(CutChoice, CutsAShortLinkOnlyToSpareAHostThatCouldNotCope) {
   EXPECT_THAT(shares_of_a_chain(2ms, 2, 0.47), UnorderedElementsAre(5, 1));
   EXPECT_THAT(shares_of_a_chain(2ms, 2, 0.58), ElementsAre(3, 3));
