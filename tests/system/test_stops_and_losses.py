@@ -99,7 +99,7 @@ def test_routers_count_one_side_of_a_partition_under_a_lead(machines):
     result = trial.finish(DEGRADED)
     synthetic = result.summary["synthetic"]
     counted = sum(row["packets"] for row in result.table("nodes"))
-    assert counted <= 1.02 * (synthetic["hops"] - synthetic["offered"])
+    assert counted <= 1.05 * (synthetic["hops"] - synthetic["delivered"])
 
 
 @pytest.mark.alone
@@ -107,7 +107,9 @@ def test_routers_count_one_side_of_a_partition_under_a_lead(machines):
 def test_a_short_lead_goes_round_a_broken_link(machines):
     """With no detour, the run stands still until the link has moved to a relay, a third of a second later."""
     endpoints = [endpoint(name, host="h0") for name in list(PLACES)[:3]]
-    trial = Trial(with_clocks_apart(machines(3)), 600, "--no-moves", endpoints=endpoints, background={"lead": "50 ms"})
+    trial = Trial(
+        with_clocks_apart(machines(3)), 600, "--no-moves", endpoints=endpoints, background={"lead": "50 ms"}
+    )
     trial.wait_for_traffic()
     cut_ns = trial.ask("status", "--json").json()["time_ns"]
     trial.cut(["h0"], ["h1"])

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "record/last_entries.hh"
 #include "results/merge/answers_file.hh"
 #include "support/fake_run.hh"
