@@ -170,22 +170,27 @@ bool HotChooser::can_follow(const Epoch& epoch, uint32_t bucket) const {
 HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, std::span<const float> real_bps) const {
   Marks is_hot(hot_until_.size());
   const Offer& unseen = forecast_.unseen();
+  std::vector<double> waits_s(is_hot.size());
+  for (const uint32_t bucket : paths_.buckets()) {
+    Offer offer = offer_to(bucket);
+    offer.bps_variance += unseen.bps * unseen.bps;
+    const Limiter limiter = limiter_of(epoch, bucket);
+    if (network_.scenario().record_buckets || may_fill(offer, real_bps[bucket], limiter) ||
+        may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps()) ||
+        (offer.bps > 0 && is_managed(epoch, bucket))) {
+      is_hot[bucket] = 1;
+    } else {
+      waits_s[bucket] = mean_wait_s(offer, real_bps[bucket], limiter.rate_bps());
+    }
+  }
   std::vector<std::pair<double, uint32_t>> waits;
   for (const auto& [pair, way] : paths_.ways()) {
     waits.clear();
+    double all_s = 0;
     for (const uint32_t bucket : way.buckets) {
-      if (is_hot[bucket] != 0) continue;
-      Offer offer = offer_to(bucket);
-      offer.bps_variance += unseen.bps * unseen.bps;
-      const Limiter limiter = limiter_of(epoch, bucket);
-      if (network_.scenario().record_buckets || may_fill(offer, real_bps[bucket], limiter) ||
-          may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps()) ||
-          (offer.bps > 0 && is_managed(epoch, bucket))) {
-        is_hot[bucket] = 1;
-      } else {
-        waits.emplace_back(mean_wait_s(offer, real_bps[bucket], limiter.rate_bps()), bucket);
-      }
+      if (is_hot[bucket] == 0) all_s += waits.emplace_back(waits_s[bucket], bucket).first;
     }
+    if (all_s < 0.99 * kMostUnseenWaitS) continue;  // The order of a sum changes it by far less.
     std::ranges::sort(waits);
     double sum_s = 0;
     for (const auto& [wait_s, bucket] : waits) {
@@ -209,14 +214,12 @@ HotChooser::Needs HotChooser::find_needs(const Epoch& epoch) const {
   std::vector<float> real_bps = paths_.most_bps(epoch);
   Marks on_paths = find_on_paths(epoch, real_bps), is_busy = find_busy(epoch);
   Marks may_drop(on_paths.size()), is_followable = may_drop, is_light = may_drop, was_hot = may_drop;
-  for (const auto& [pair, way] : paths_.ways()) {
-    for (const uint32_t bucket : way.buckets) {
-      const Offer offer = offer_to(bucket);
-      const Limiter limiter = limiter_of(epoch, bucket);
-      is_light[bucket] = real_bps[bucket] <= kLightShare * limiter.rate_bps() ? 1 : 0;
-      may_drop[bucket] = offer.bps > 0 && may_fill(offer, real_bps[bucket], limiter) ? 1 : 0;
-      is_followable[bucket] = can_follow(epoch, bucket) ? 1 : 0;
-    }
+  for (const uint32_t bucket : paths_.buckets()) {
+    const Offer offer = offer_to(bucket);
+    const Limiter limiter = limiter_of(epoch, bucket);
+    is_light[bucket] = real_bps[bucket] <= kLightShare * limiter.rate_bps() ? 1 : 0;
+    may_drop[bucket] = offer.bps > 0 && may_fill(offer, real_bps[bucket], limiter) ? 1 : 0;
+    is_followable[bucket] = can_follow(epoch, bucket) ? 1 : 0;
   }
   std::ranges::transform(hot_until_, was_hot.begin(), [&](RunTime until) { return until > epoch.start; });
   CrossingFlows flows{network_, forecast_, either(either(on_paths, is_busy), was_hot)};
@@ -228,6 +231,7 @@ HotChooser::Needs HotChooser::find_needs(const Epoch& epoch) const {
 // The buckets that a pair passes before one of `ends`.
 HotChooser::Marks HotChooser::find_ways_to(const Epoch& epoch, const Marks& ends) const {
   Marks is_before(ends.size());
+  if (std::ranges::count(ends, 1) == 0) return is_before;
   for (const auto& [pair, way] : paths_.ways()) {
     for (const std::vector<uint32_t>& links : way.walks) {
       uint8_t is_ahead = 0;

@@ -4,7 +4,6 @@
 #include <functional>
 #include <limits>
 #include <set>
-#include <tuple>
 #include <utility>
 
 #include "model/placement/bucket_forecast.hh"
@@ -49,16 +48,32 @@ void PairPaths::see(PairRate seen, RunTime now) {
 
 void PairPaths::update(const Epoch& epoch) {
   const Slot& slot = *epoch.slot;
-  if (std::exchange(slot_number_, slot.number_without_moves) != slot.number_without_moves) {
+  const bool is_new_slot =
+      std::exchange(slot_number_, slot.number_without_moves) != slot.number_without_moves;
+  bool has_changed = is_new_slot || !added_.empty();
+  if (is_new_slot) {
     for (auto& [pair, way] : ways_) find_way(slot, pair, way);
   } else {
     for (const TalkingPair pair : added_) find_way(slot, pair, ways_[pair]);
   }
   added_.clear();
-  if (epoch.start < slot.start_without_moves + kLongestFlight) return;
-  for (auto& [pair, way] : ways_) {
-    way.buckets.resize(way.without_detours);
-    way.walks.resize(way.walks_without_detours);
+  if (epoch.start >= slot.start_without_moves + kLongestFlight) {
+    for (auto& [pair, way] : ways_) {
+      has_changed = has_changed || way.buckets.size() != way.without_detours;
+      way.buckets.resize(way.without_detours);
+      way.walks.resize(way.walks_without_detours);
+    }
+  }
+  if (has_changed) list_buckets(slot);
+}
+
+void PairPaths::list_buckets(const Slot& slot) {
+  std::vector<uint8_t> is_listed(bucket_of_link(network_, static_cast<uint32_t>(slot.links.size())));
+  buckets_.clear();
+  for (const auto& [pair, way] : ways_) {
+    for (const uint32_t bucket : way.buckets) {
+      if (std::exchange(is_listed[bucket], 1) == 0) buckets_.push_back(bucket);
+    }
   }
 }
 
@@ -92,7 +107,13 @@ std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
   std::vector<float> sums(bucket_of_link(network_, static_cast<uint32_t>(epoch.slot->links.size())));
   std::vector<float> guesses(sums.size());
   // An endpoint's link counts once at a bucket, however many of its pairs pass there.
-  std::set<std::tuple<NodeId, Direction, uint32_t>> counted;
+  // A sender's pairs come together.
+  std::vector<NodeId> last_sender(sums.size(), kNoNode);
+  std::set<std::pair<NodeId, uint32_t>> downlinks;
+  const auto is_first = [&](NodeId end, Direction direction, uint32_t bucket) {
+    return direction == Direction::kUp ? std::exchange(last_sender[bucket], end) != end
+                                       : downlinks.insert({end, bucket}).second;
+  };
   for (const auto& [pair, way] : ways_) {
     const auto [end, direction] = network_.is_server(pair.from) ? std::pair{pair.to, Direction::kDown}
                                                                 : std::pair{pair.from, Direction::kUp};
@@ -101,7 +122,7 @@ std::vector<float> PairPaths::most_bps(const Epoch& epoch) const {
     const float guessed_bps =
         epoch.start >= way.guessed_until ? 0 : link_bps * (direction == Direction::kDown ? kOvershoot : 1);
     for (const uint32_t bucket : way.buckets) {
-      if (way.is_listed && counted.insert({end, direction, bucket}).second) sums[bucket] += link_bps;
+      if (way.is_listed && is_first(end, direction, bucket)) sums[bucket] += link_bps;
       sums[bucket] += own_bps - listed_bps;
       guesses[bucket] = std::max(guesses[bucket], guessed_bps - own_bps);
     }

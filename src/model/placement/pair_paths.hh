@@ -46,6 +46,8 @@ class PairPaths {
   void update(const Epoch& epoch);
 
   const std::map<TalkingPair, Way>& ways() const { return ways_; }
+  // Those of all ways, each once.
+  const std::vector<uint32_t>& buckets() const { return buckets_; }
   // For each bucket, the rate that it must spare for the pairs. A listed one may fill its sender's link
   // at any time, or its receiver's if the sender is a server. Any may send as much again as it has been seen
   // to. Of the expected ones that have yet to be measured, one at a time may fill such a link.
@@ -54,10 +56,12 @@ class PairPaths {
  private:
   Way& add(TalkingPair pair);
   void find_way(const Slot& slot, TalkingPair pair, Way& way) const;
+  void list_buckets(const Slot& slot);
 
   const Network& network_;
   std::map<TalkingPair, Way> ways_;
   std::vector<TalkingPair> added_;
+  std::vector<uint32_t> buckets_;
   uint32_t slot_number_ = UINT32_MAX;
 };
 
