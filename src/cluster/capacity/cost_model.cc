@@ -21,7 +21,7 @@ namespace {
 constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 38, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90,
-                 kCellPacketBytes = 190, kLongQueuedPacketBytes = 200;
+                 kCellPacketBytes = 190, kLongQueuedPacketBytes = 200, kEventBytes = 2400;
 // Nearly all of it is the kernel's: see journal/programs-in-orbit.md.
 constexpr double kEndpointBytes = 0.8e6;
 
@@ -46,6 +46,12 @@ struct Workload {
       }
       hottest += most / slots;
     }
+    // A rehearsal meets the long queues of the links' own settings, but not those of a later fade.
+    constexpr double kLongQueueCost = 70;
+    double entries = 0;
+    for (const Fade& fade : found.fades)
+      entries = std::max(entries, fade.flows.long_entries - found.peak().flows.long_entries);
+    cores += hop_s * kLongQueueCost * entries * placement.shares[index_of(host)];
   }
 
   // A satellite cannot be shared.
@@ -177,6 +183,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
                     return wheel_bytes(flows, filling, plan.workers);
                   }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
+         kEventBytes * static_cast<double>(network.scenario().events.size()) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
          kFlowBytes * static_cast<double>(demand.flows().size() + demand.whole_flows().size()) +

@@ -290,6 +290,7 @@ class FlowModel::Solver {
     thin(stream, passage.share, totals.queue_full);
     totals.queued += stream.packets_per_s * passage.wait_s;
     totals.long_queued += stream.packets_per_s * long_part(passage.wait_s);
+    totals.long_entries += long_part(passage.wait_s) > 0 ? stream.packets_per_s : 0;
     // Outages start together, so a packet that its sender's link holds does not meet its receiver's.
     if (holds_packets(node) && (direction == Direction::kUp || !holds_packets(flow.from)) &&
         stream.packets_per_s > 0) {
@@ -397,7 +398,7 @@ void FlowTotals::add(const FlowTotals& other, double weight) {
         &FlowTotals::full_at_terminals, &FlowTotals::hops, &FlowTotals::propagation_s, &FlowTotals::wait_s,
         &FlowTotals::managed_wait_s, &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells,
         &FlowTotals::queued_s, &FlowTotals::queues, &FlowTotals::long_queued, &FlowTotals::held,
-        &FlowTotals::long_held, &FlowTotals::turn_s}) {
+        &FlowTotals::long_held, &FlowTotals::turn_s, &FlowTotals::long_entries}) {
     this->*field += other.*field * weight;
   }
 }

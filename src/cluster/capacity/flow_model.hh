@@ -21,6 +21,7 @@ struct FlowTotals {
   double turn_s = 0;          // The time between two turns in full cells, by which `wait_s` may be off.
   double queued = 0;          // Packets in queues at any moment, with those that will be dropped further on.
   double long_queued = 0;     // The part of `queued` that terminals' LongQueues have.
+  double long_entries = 0;    // How many join those in a second.
   double held = 0, long_held = 0;  // The same two for the most that outages hold, which are not in `queued`.
   double in_cells = 0;             // The most packets that cells hold, which are not in `queued`.
   double piling_in_cells = 0;      // How many more they hold each second, at first.

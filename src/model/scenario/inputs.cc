@@ -55,14 +55,19 @@ InputFile Inputs::open(Section& section, std::string_view key, Gather gather) {
     total_bytes_ += bytes.size();
     copy_of_[path] = copies_.emplace(unused_name(path), std::move(bytes)).first->first;
   }
+  if (key == "trace") {
+    const auto rows = static_cast<size_t>(std::ranges::count(copies_.at(copy_of_[path]), '\n'));
+    most_trace_rows_ = std::max(most_trace_rows_, rows);
+  }
   section.resolve(key, toml_string(copy_of_[path]));
   return {path.starts_with(kPresetPrefix) ? path : (folder_ / path).string(), copies_.at(copy_of_[path])};
 }
 
-// A host has each file as it was sent and as it is read. An XML file is also parsed whole, one at a time.
+// A host has each file as it was sent and as it is read. An XML file or a trace is also parsed whole, one at
+// a time.
 size_t Inputs::reading_bytes() const {
-  constexpr size_t kCopies = 2, kBytesForTag = 64;
-  size_t parsed = 0;
+  constexpr size_t kCopies = 2, kBytesForTag = 64, kBytesForTraceRow = 400;
+  size_t parsed = kBytesForTraceRow * most_trace_rows_;
   for (const auto& [name, bytes] : copies_) {
     if (const auto tags = static_cast<size_t>(std::ranges::count(bytes, '<')); tags > 0)
       parsed = std::max(parsed, bytes.size() + kBytesForTag * tags);

@@ -39,7 +39,7 @@ class Inputs {
   const ScenarioBundle* source_ = nullptr;
   ScenarioBundle copies_;
   std::map<std::string, std::string> copy_of_;
-  size_t total_bytes_ = 0;
+  size_t total_bytes_ = 0, most_trace_rows_ = 0;
 };
 
 }  // namespace skein

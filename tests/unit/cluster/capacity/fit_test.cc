@@ -36,6 +36,17 @@ TEST(Fit, PlansTheThreadsThatARunWould) {
   }
 }
 
+TEST(Fit, CountsTheWorkOfTheLongQueuesThatAFadeMakes) {
+  const auto cores_with = [](const char* queue) {
+    const Overrides fade{
+        {R"(terminals=[{name="u",count=2000,lat_range=[-50,50]}])",
+         R"(traffic=[{from="u",to="u",rate="1200 Mbit/s",size="100 B"}])",
+         fmt::format(R"(events=[{{at="100 ms",group="u",rate="300 kbit/s",queue="{}"}}])", queue)}};
+    return preview_of(fade, {room_with(4)}).needs[0].work_cores;
+  };
+  EXPECT_GT(cores_with("3 s"), 3 * cores_with("100 ms"));
+}
+
 TEST(Fit, AdvisesASampleThatFitsAndIsAllowed) {
   const std::vector rooms{room_with(4)};
   Overrides heavy{.scale = 300};
