@@ -1,4 +1,4 @@
-"""Queues, flows and gateways at the largest sizes that a scenario allows. No clock is read."""
+"""Queues, flows and gateways at the largest sizes that a scenario allows. No clock is waited for."""
 
 import pytest
 from support.offline import SHELL
@@ -87,3 +87,50 @@ def test_a_gateway_that_is_crowded_out_later_degrades_the_run(skein):
     settings = crowd_of_gateways(251, gateway={"antennas": 100}, events=away)
     result = skein.run(settings, "--offline", "--hosts", 2, expect=DEGRADED)
     assert ["has no link at 0.5 s" in reason for reason in result.summary["reasons"]] == [True]
+
+
+@pytest.mark.parametrize("link", ["antenna", "downlink"])
+def test_a_link_passes_several_packets_in_a_nanosecond(skein, link):
+    """At 20 ms the link rises to 10 Tbit/s, and then sends in microseconds the 300,000 that have waited."""
+    slow, fast = {"rate": "20 Mbit/s", "queue": "30 s"}, {"rate": "10 Tbit/s"}
+    is_antenna = link == "antenna"
+
+    def synthetic_of(size, hosts):
+        settings = scenario(
+            duration="40 ms",
+            time={"dilation": 0, "epoch": "1 ms"},
+            shells=[SHELL],
+            satellite=fast,
+            isl=fast,
+            gateway={"antennas": 1, **(slow if is_antenna else fast)},
+            terminal={"down_rate": (fast if is_antenna else slow)["rate"], "queue": "30 s"},
+            endpoints=[],
+            gateways=[{"name": "g", "lat": 48, "lon": 8}],
+            terminals=[{"name": "u", "count": 1, "lat": 48, "lon": 8}],
+            traffic=[{"from": "gateway", "to": "u", "rate": "48 Gbit/s", "size": size, "stop": "1 ms"}],
+            events=[{"at": "20 ms", **fast, **({"node": "g"} if is_antenna else {"group": "u"})}],
+        )
+        return synthetic(skein, settings, hosts)
+
+    small = synthetic_of("20 B", 1)
+    assert small["delivered"] > 290_000
+    assert abs(small["mean_delay_ns"] - synthetic_of("200 B", 1)["mean_delay_ns"]) < 20_000
+    assert synthetic_of("20 B", 2) == small
+
+
+def test_a_lead_for_thousands_of_pairs_costs_only_a_few_times_more(skein):
+    endpoints = [{"name": f"e{at}", "lat": at * 37 % 90 - 45, "lon": at * 3.7 - 179} for at in range(96)]
+
+    def cpu_s(pairs):
+        settings = scenario(
+            duration="5 s",
+            endpoints=endpoints,
+            terminals=[{"name": "u", "count": 2000, "lat_range": [-50, 50]}],
+            traffic=[{"from": "u", "to": "u", "rate": "500 Mbit/s"}],
+            background={"lead": "1 s", "pairs": pairs},
+        )
+        result = skein.run(settings, "--offline", "--unchecked", "--workers", 1, expect=None)
+        return result.hosts["h0"]["cpu_s"]
+
+    everyone = [[f"e{one}", f"e{other}"] for one in range(96) for other in range(one)]
+    assert cpu_s(everyone) < 15 * cpu_s(everyone[:1])

@@ -316,7 +316,7 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, Lump lump) {
     if (const TickTime leaves = plain.charge(busy_until, enters, lump.bytes); leaves <= state.until) {
       state.queue.busy_until = busy_until;
       cursor_.note_departure(leaves);
-      return send_over(way, from_ticks(leaves));
+      return send_over(way, from_ticks(leaves), plain.time_for(lump.bytes));
     }
   }
   if (state.until >= epoch_->slot->end - Nanos{1}) outlast_slot(link);
@@ -355,6 +355,11 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
   const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, lump);
   if (!sent) return {{Fate::kQueueFull}};
   const RunTime leaves = from_ticks(*sent);
+  // It matters only if the packet catches up with the one before.
+  const auto on_link = [&] {
+    if (leaves + way.delay > way.queue.last_arrival) return Ticks::max();
+    return outlook.at(std::max(enters, *sent - Ticks{1})).time_for(lump.bytes);
+  };
   const std::optional<RunTime> lost =
       logged_losses_.cut_of(way.link.from, way.link.to, epoch_->start, leaves);
   if (!network_.is_satellite(std::max(way.link.from, way.link.to))) {
@@ -368,7 +373,7 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
       return outcome;
     }
   } else if (leaves >= cut_by_order_ && !lost) {
-    return send_over(way, leaves);  // UnsureHops will say whether the link has lasted.
+    return send_over(way, leaves, on_link());  // UnsureHops will say whether the link has lasted.
   }
   const auto cut_at = [](RunTime time, Detail why) {
     return Outcome{{Fate::kNoLink, time, why}, false, time - Nanos{1}};
@@ -376,11 +381,12 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
   if (const RunTime last = lost.value_or(leaves); outlook.is_cut(slot.end, last))
     return cut_at(outlook.time_of_cut(slot.end, leaves), outlook.why_lost(slot.end, leaves));
   if (lost) return cut_at(std::max(*lost, from_ticks(enters)), Detail::kNoRoute);
-  return send_over(way, leaves);
+  return send_over(way, leaves, on_link());
 }
 
-Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
-  const RunTime before = way.queue.last_arrival, arrival = way.queue.book_arrival(leaves + way.delay);
+Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves, Ticks on_link) const {
+  const RunTime before = way.queue.last_arrival;
+  const RunTime arrival = way.queue.book_arrival(leaves + way.delay, on_link < ties_under());
   const bool is_lost =
       way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss);
   return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss}

@@ -185,6 +185,7 @@ class Buckets {
     return busy_until == kBarred ? now : std::max(now, busy_until);
   }
 
+  Ticks ties_under() const { return skein::ties_under(network_.scenario()); }
   double sample_weight() const { return sample_weight_; }
   // The most that a router's counts have room for.
   size_t most_hops() const { return most_hops_; }
@@ -219,7 +220,7 @@ class Buckets {
   bool may_outlive_far_host(const Link& link, const Limiter& limiter) const;
   void outlast_slot(uint32_t link);
   Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, Lump lump);
-  Outcome send_over(const Way& way, RunTime leaves) const;
+  Outcome send_over(const Way& way, RunTime leaves, Ticks on_link) const;
   bool is_usual(NodeId satellite) const;
   void count(uint32_t router);
 

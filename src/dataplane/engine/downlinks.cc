@@ -173,7 +173,7 @@ void Downlinks::book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime
   }
   const PlainDownlinks plain{deliveries_, links_.quick_until(epoch),
                              std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until()),
-                             setup_.demand.sample_weight()};
+                             setup_.demand.sample_weight(), ties_under(network_.scenario())};
   // Where groups keep failing, as in an outage, they are tried less often.
   for (size_t at = 0, singly = 0; at < packets.size(); at += singly) {
     const size_t booked = plain.book(packets.subspan(at), states + at);

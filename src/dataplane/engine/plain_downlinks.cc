@@ -25,6 +25,7 @@ size_t book_plain_downlinks(const PlainDownlinks& window, std::span<TimedPacket>
   constexpr int kCaresAt = 8 * (offsetof(State, cares) - offsetof(State, delay_ns) - 8);
   const Tag d;
   const auto one = hn::Set(d, 1);
+  const auto ties_under = hn::Set(d, window.ties_under.count());
   const auto leaves_by = hn::Set(d, window.leaves_before.time_since_epoch().count() - 1);
   const auto lands_by = hn::Set(d, to_ns(window.lands_by));
   // The time for a packet is otherwise too long for whole_product().
@@ -60,11 +61,12 @@ size_t book_plain_downlinks(const PlainDownlinks& window, std::span<TimedPacket>
     }
     const auto enters = hn::ShiftLeft<kTickShift>(time);
     const auto room = hn::Sub(hn::Add(queue, enters), busy_until);
-    busy_until = hn::Add(hn::Max(busy_until, hn::Sub(enters, burst)),
-                         whole_product(d, ticks_per_byte, as_double(d, bytes)));
+    const auto on_link = whole_product(d, ticks_per_byte, as_double(d, bytes));
+    busy_until = hn::Add(hn::Max(busy_until, hn::Sub(enters, burst)), on_link);
     const auto passed = hn::Max(enters, busy_until);
     const auto leaves = shift_right<kTickShift>(d, hn::Add(passed, hn::Set(d, (1 << kTickShift) - 1)));
-    const auto arrival = hn::Max(hn::Add(leaves, bits<0, 32>(d, delay)), hn::Add(last_arrival, one));
+    const auto soonest = hn::Add(last_arrival, hn::IfThenZeroElse(hn::Lt(on_link, ties_under), one));
+    const auto arrival = hn::Max(hn::Add(leaves, bits<0, 32>(d, delay)), soonest);
 
     // Each of these is negative where a packet needs care.
     auto trouble = hn::Or(room, hn::Sub(bytes, one));

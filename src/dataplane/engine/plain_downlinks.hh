@@ -21,6 +21,7 @@ struct PlainDownlinks {
   TickTime leaves_before;
   RunTime lands_by;
   double weight = 1;  // Of a sampled packet.
+  Ticks ties_under{0};
 };
 
 }  // namespace skein

@@ -212,8 +212,9 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
     return false;
 
   const V leaves = shift_right<kTickShift>(d, hn::Add(passed, hn::Set(d, (1 << kTickShift) - 1)));
-  const V arrival =
-      hn::Max(hn::Add(leaves, delay), hn::IfThenZeroElse(goes_down, hn::Add(last_arrival, hn::Set(d, 1))));
+  const auto may_tie = hn::Lt(term(terms.on_link), hn::Set(d, loop.ties_under.count()));
+  const V soonest = hn::Add(last_arrival, hn::IfThenZeroElse(may_tie, hn::Set(d, 1)));
+  const V arrival = hn::Max(hn::Add(leaves, delay), hn::IfThenZeroElse(goes_down, soonest));
   store_pairs<offsetof(RouterState, busy_until)>(d, routers.data(), router_busy,
                                                  hn::Add(counts, term(terms.counts)));
   store_pairs<offsetof(LinkState, queue)>(d, links.data(), link_busy, arrival);
@@ -281,7 +282,8 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
     return true;
   }
   link.queue = {now_busy, run_time(to_ns(link.queue.last_arrival) & stays)};
-  loop.times[place] = to_ns(link.queue.book_arrival(from_ticks(passed) + delay));
+  loop.times[place] = to_ns(
+      link.queue.book_arrival(from_ticks(passed) + delay, Ticks{terms.on_link[place]} < loop.ties_under));
   return true;
 }
 
@@ -475,6 +477,7 @@ PlainHops::PlainHops(uint32_t satellites, Buckets& buckets, TimingWheel& arrival
   loop_.satellite = buckets.plain_satellite();
   loop_.satellites = satellites;
   loop_.weight = buckets.sample_weight();
+  loop_.ties_under = buckets.ties_under();
   for (size_t lane = 0; lane < kMostLanes; ++lane) {
     for (uint8_t port = 0; port < RouteTable::kHere; ++port) {
       loop_.port_mask[RouteTable::entry_for(port)] = -1;

@@ -105,6 +105,7 @@ class PlainHops {
     uint32_t satellites = 0;
     bool has_bursts = false, ends_spent = false;
     double weight = 1;  // Of every plain packet.
+    Ticks ties_under{0};
     Tallies tallies;
     Losses losses;
     std::span<Packet> due;  // From the present block on.

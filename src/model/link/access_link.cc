@@ -133,7 +133,7 @@ TickTime AccessLink::held_until(RunTime time) {
   return stage && stage->is_paused ? stage->until : TickTime{time};
 }
 
-Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key) {
+Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key, double bytes) {
   const RunTime slot_end = route_.slot_end;
   // Unlike the slot's own end, no change elsewhere can move this.
   const auto occasion = [&] {
@@ -159,7 +159,11 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
   jitter_ = jitter_at(NoiseDraws{seed_, direction_, network_.draw_key(terminal_)}.jitter_key(),
                       awaits_trace ? trace_->own_delay->jitter : settings_.noise(direction_).jitter, leaves);
   if (awaits_trace) jitter_ += own_delay_of(network_, network_.epoch_at(leaves), terminal_, *trace_);
-  return {Fate::kDelivered, queue.book_arrival(leaves + route_.delay + jitter_)};
+  const RunTime arrival = leaves + route_.delay + jitter_;
+  const bool may_tie =
+      bytes > 0 && arrival <= queue.last_arrival &&
+      at(std::max(now_, leaves - Nanos{1})).time_for(bytes) < ties_under(network_.scenario());
+  return {Fate::kDelivered, queue.book_arrival(arrival, may_tie)};
 }
 
 }  // namespace skein

@@ -16,9 +16,15 @@ struct LinkQueue {
   TickTime busy_until = Limiter::kIdle;
   RunTime last_arrival = RunTime::min();
 
-  // A link never reorders: an arrival is at least 1 ns after the one before.
-  RunTime book_arrival(RunTime arrival) { return last_arrival = std::max(arrival, last_arrival + Nanos{1}); }
+  // A link never reorders: an arrival is at least 1 ns after the one before, unless it `may_tie`.
+  RunTime book_arrival(RunTime arrival, bool may_tie = false) {
+    return last_arrival = std::max(arrival, last_arrival + Nanos{may_tie ? 0 : 1});
+  }
 };
+
+// A packet that its link sends in less than this may arrive together with the one before. Otherwise no link
+// could pass over one a nanosecond, as in formats before 12.
+inline Ticks ties_under(const Scenario& scenario) { return Nanos{scenario.format >= 12 ? 1 : 0}; }
 
 // For CutPackets::from, if the link is not busy with any.
 inline constexpr RunTime kNoCut{};
@@ -81,8 +87,9 @@ class AccessLink : public LinkOutlook {
   std::optional<VainWait> end_of_wait(RunTime joined, TickTime turn);
   // The end of the trace's stretch at a rate of 0 that holds the link at `time`, or else `time`.
   TickTime held_until(RunTime time);
-  // Takes a packet whose last bit is sent at `leaves` to the far end.
-  Booking cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key);
+  // Takes a packet whose last bit is sent at `leaves` to the far end. One whose size is not given ties with
+  // none.
+  Booking cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key, double bytes = 0);
   // What cross() added as jitter.
   Nanos jitter() const { return jitter_; }
   // When the packet was lost, if cross() lost it.

@@ -26,7 +26,7 @@ void QueueMemory::end_link(RunTime start) {
 
 // A handover that cuts it cuts every packet that comes before then, so only a `down` lets one pass it.
 Booking QueueMemory::cross(AccessLink& link, TickTime turn, RunTime leaves, uint64_t key, double bytes) {
-  const Booking booking = link.cross(queue, leaves, key);
+  const Booking booking = link.cross(queue, leaves, key, bytes);
   cut.add_unsent(link, leaves);
   if (link.was_severed()) {
     cut.add(link, turn, queue.busy_until, bytes);

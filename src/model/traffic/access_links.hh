@@ -97,8 +97,7 @@ class AccessLinks {
       const Entrant packet = entrant(at);
       State& link = links[places_.of(packet.terminal)];
       if (const TickTime passed = pass(cursor, epoch, link, packet, until); passed != kNeedsCare) [[likely]] {
-        take(at,
-             Booking{Fate::kDelivered, link.queue.book_arrival(from_ticks(passed) + Nanos{link.delay_ns})});
+        take(at, land(link, from_ticks(passed), packet.bytes));
       } else {
         take(at, book_with_care(cursor, epoch, entrant(at), identity(at)));
       }
@@ -216,6 +215,12 @@ class AccessLinks {
     link.queue.busy_until = busy_until;
     return passed;
   }
+  [[gnu::always_inline]] Booking land(State& link, RunTime leaves, uint32_t bytes) const {
+    const RunTime arrival = leaves + Nanos{link.delay_ns};
+    const bool may_tie =
+        arrival <= link.queue.last_arrival && link.limiter.time_for(bytes) < ties_under(network_.scenario());
+    return {Fate::kDelivered, link.queue.book_arrival(arrival, may_tie)};
+  }
   TickTime pass_by_outage(EpochCursor& cursor, const Epoch& epoch, Entrant packet);
 
   // Noise depends on when a packet leaves, and its arrival on the noise. So a block of packets passes its
@@ -256,8 +261,7 @@ class AccessLinks {
       } else if (added == NoiseLanes::kLost) [[unlikely]] {
         take(at, Booking{Fate::kNoLink, {}, Detail::kLoss});
       } else {
-        take(at, Booking{Fate::kDelivered, link.queue.book_arrival(run_time(lanes.leaves[lane]) +
-                                                                   Nanos{link.delay_ns} + added)});
+        take(at, land(link, run_time(lanes.leaves[lane]) + added, entrant(at).bytes));
       }
     }
   }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/random.hh"
+#include "dataplane/packet/handle_audit.hh"
 #include "model/users/tcp_receiver.hh"
 
 namespace skein {
@@ -63,13 +64,20 @@ TEST(Tcp, AHandshakeIsFollowedByTenPacketsAndThenTwiceAsMany) {
   for (const size_t packets : {1, 10, 20, 40, 80}) EXPECT_EQ(path.round(), packets);
 }
 
-// It takes half a minute, since every packet must be sent.
-TEST(Tcp, DISABLED_AWindowHoldsAsItsNumbersWrap) {
-  Lockstep path{Control::kCubic};
-  while (path.confirmed < (uint64_t{1} << 32) + 4 * tcp::kLargestWindow) {
-    const double window = std::max(path.sender.window(), 1.0);
-    ASSERT_LE(path.round(), window) << path.confirmed;
+// Every packet must be sent, which takes 20 s. One acknowledgement answers a whole round.
+TEST(Tcp, AWindowHoldsAsItsNumbersWrap) {
+  if (kIsChecked) GTEST_SKIP() << "it would take minutes";
+  tcp::TcpSender sender;
+  sender.connect(tcp::TcpSender::kEndless);
+  RunTime now{};
+  uint64_t sent = 0, confirmed = 0;
+  while (sent < (uint64_t{1} << 32) + 4 * uint64_t{tcp::kLargestWindow}) {
+    for (; sender.may_send(); ++sent) sender.send(now);
+    ASSERT_LE(sender.in_flight(), sender.window()) << sent;
+    const auto all_came = static_cast<uint32_t>(sent) << tcp::kNumberAt;
+    confirmed += sender.take(all_came, now += 100ms, Control::kReno).confirmed;
   }
+  EXPECT_EQ(confirmed, sent - 1);
 }
 
 TEST(Tcp, AllLossesOfOneWindowReduceItOnce) {
