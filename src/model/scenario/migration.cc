@@ -135,7 +135,10 @@ std::vector<FormatStep> format_steps(int own) {
        {"seq", "seqno"}},
       {12,
        {},
-       {{kLikelyPairs, ""}, {kProbes, "its pings are read as one unbroken run, without its totals" + kept}}},
+       {{kLikelyPairs, ""},
+        {kProbes,
+         "its pings are read as one unbroken run without its totals, and a hole loses both ways at once" +
+             kept}}},
   };
 }
 

@@ -62,6 +62,18 @@ std::string told_holes(const Hole& longest, size_t count) {
       to_seconds(longest.end - longest.start), longest.line);
 }
 
+std::vector<Hole> holes_of_way(std::span<const Hole> holes, bool is_up) {
+  std::vector<Hole> own;
+  bool is_turn_of_up = false;
+  for (Hole hole : holes) {
+    if (hole.round_trip > Nanos{0}) is_turn_of_up = !is_turn_of_up;
+    if (is_up && !is_turn_of_up) hole.end -= hole.round_trip;
+    if (!is_up && is_turn_of_up) hole.start += hole.round_trip;
+    if (hole.round_trip == Nanos{0} || hole.start < hole.end) own.push_back(hole);
+  }
+  return own;
+}
+
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes) {
   if (holes.empty()) return loss;
   StepSeries series;

@@ -19,6 +19,7 @@ struct Hole {
   bool is_in_steady_log = true;  // Only for migration_holes.hh.
   // Only if no ping was sent in it: the share that each direction then loses.
   std::optional<double> loss_of_pause;
+  Nanos round_trip{0};  // Of the ping before it, if it is one of lost round trips.
 
   bool operator==(const Hole&) const = default;
 };
@@ -53,6 +54,9 @@ void join_holes(std::vector<Hole>& holes);
 // With their remedy.
 std::string told_holes(const Hole& longest, size_t count);
 
+// Those of one direction. A ping is lost if either direction loses it, so the two take turns to lose a hole
+// in whole, and the other leaves out the round trip in which it would lose further pings.
+std::vector<Hole> holes_of_way(std::span<const Hole> holes, bool is_up);
 // `loss`, with every packet lost in each hole but a pause. If it is empty, `untraced` holds between them.
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes);
 

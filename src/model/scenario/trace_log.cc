@@ -160,6 +160,13 @@ void read_as_log(InputFile& file, LogRows rows, const LogKeys& keys, BothWays& t
   const auto next_due = ends.upper_bound(latest);
   if (trace.end) trace.period = next_due == ends.end() ? latest + Nanos{1} : *next_due;
   join_holes(holes);
+  if (has_pings && rows.has_round_trips && keys.holes == LogKeys::Holes::kOutage &&
+      file.follows(Rule::kProbes)) {
+    for (Hole& hole : holes) {
+      const auto after = std::ranges::lower_bound(sent.answered, hole.start, {}, &Ping::time);
+      if (!hole.is_last && after != sent.answered.begin()) hole.round_trip = std::prev(after)->flight;
+    }
+  }
   std::ranges::copy(sent.pauses, std::back_inserter(holes));
   std::ranges::stable_sort(holes, {}, &Hole::start);
   trace.holes = std::make_shared<const std::vector<Hole>>(std::move(holes));

@@ -23,6 +23,7 @@ struct LogRows {
   Sample first, last;
   size_t count = 0;
   std::vector<PingRun> pings{1};            // A table has one.
+  bool has_round_trips = false;             // Otherwise its delays are one way.
   std::vector<std::vector<Sample>> others;  // Each column of rates or losses.
 
   bool is_log(const BothWays& trace) const;

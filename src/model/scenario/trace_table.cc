@@ -93,6 +93,7 @@ class TraceRows {
                                     {&trace.up.loss, kLosses, kLosses + 1, up.loss},
                                     {&trace.down.loss, kLosses, kLosses + 2, down.loss}}};
     if (table_.has(kPingNumber)) table_.count_as_used(table_.heading(kPingNumber));
+    log_.has_round_trips = delay == kRoundTrip;
     log_.others.resize(lanes.size());
     for (std::optional<Nanos> last; table_.next(); last = table_.time()) {
       if (!last) trace.start = table_.time();
@@ -301,7 +302,7 @@ BothWays trace_of_pings(InputFile& file, std::vector<PingRun> runs, LogKeys keys
   if (keys.times == PingTimes::kSending)
     throw InputError(fmt::format("{}: ping -D gives times of arrival; remove trace_times", file.name));
   keys.times = PingTimes::kArrival;
-  LogRows log{.pings = std::move(runs)};
+  LogRows log{.pings = std::move(runs), .has_round_trips = true};
   Nanos origin{0};
   bool has_replies = false;
   for (PingRun& run : log.pings) {
@@ -348,8 +349,8 @@ BothWays parse_trace(InputFile& file, Untraced up, Untraced down, const LogKeys&
       has_other_probes(file, up, down, keys, trace))
     file.applies(Rule::kProbes);
   if (keys.holes == LogKeys::Holes::kOutage) {
-    trace.up.loss = with_outages(trace.up.loss, up.loss, *trace.holes);
-    trace.down.loss = with_outages(trace.down.loss, down.loss, *trace.holes);
+    trace.up.loss = with_outages(trace.up.loss, up.loss, holes_of_way(*trace.holes, true));
+    trace.down.loss = with_outages(trace.down.loss, down.loss, holes_of_way(*trace.holes, false));
   }
   return trace;
 }

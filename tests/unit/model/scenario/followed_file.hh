@@ -18,6 +18,11 @@ inline Endpoint traced(const std::string& text, const std::string& trace = R"("f
   return endpoint_with("city = \"Rome\"\ntrace = " + trace, text);
 }
 
+inline bool is_cut_either_way(const Endpoint& endpoint, RunTime time) {
+  const auto is_cut = [&](const StepSeries& loss) { return !loss.empty() && loss.at(time).value == 1; };
+  return is_cut(endpoint.up_trace.loss) || is_cut(endpoint.down_trace.loss);
+}
+
 inline const std::string kTraced = "city = 'Rome'\ntrace = 'f'\n", kTracked = "track = 'f'\n";
 // For files that are shorter than the run.
 inline const std::string kHeldTrace = kTraced + "trace_end = 'hold'\n",

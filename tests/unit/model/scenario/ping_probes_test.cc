@@ -41,12 +41,10 @@ class ProbedLink {
   const std::string& text() const { return text_; }
 
   // How many pings the link treats otherwise than it did. After the last that is known, nothing changes.
-  size_t misread(const LinkTrace& link) const {
+  size_t misread(const Endpoint& dish) const {
     const auto trip_at = [&](int64_t us) {
       const RunTime time{std::chrono::microseconds{us + step_us_ / 2}};
-      return !link.loss.empty() && link.loss.at(time).value == 1
-                 ? 0
-                 : std::llround(link.delay_ns.at(time).value / 500);
+      return is_cut_either_way(dish, time) ? 0 : std::llround(dish.up_trace.delay_ns.at(time).value / 500);
     };
     size_t wrong = trip_at(now_us_ + 10'000'000) != known_.back().second ? 1 : 0;
     for (const auto& [sent_us, trip_us] : known_) wrong += trip_at(sent_us) != trip_us ? 1 : 0;
@@ -128,7 +126,7 @@ class ProbedLink {
 TEST(PingProbes, EveryFormOfLogGivesItsLinkBack) {
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     const ProbedLink link{seed};
-    EXPECT_EQ(link.misread(endpoint_with(link.keys(), link.text()).up_trace), 0U) << "seed " << seed;
+    EXPECT_EQ(link.misread(endpoint_with(link.keys(), link.text())), 0U) << "seed " << seed;
   }
 }
 
@@ -163,9 +161,29 @@ TEST(PingProbes, NumbersPlacePingsThatShareAStamp) {
           text +=
               fmt::format("{},{},40\n", static_cast<int64_t>(1.7e9 + 0.55 + ping * step_s), ping % 500 + 1);
       }
-      const RunTime end{Nanos{std::llround(1e12 * step_s)}};
-      EXPECT_NEAR(endpoint_with(kProbed + times, text).up_trace.loss.mean(RunTime{}, end), 0.3, 0.02)
-          << step_s;
+      const Endpoint dish = endpoint_with(kProbed + times, text);
+      int lost = 0;
+      for (int at = 0; at < 9973; ++at)
+        lost += is_cut_either_way(dish, RunTime{Nanos{std::llround(1e12 * step_s * at / 9973)}}) ? 1 : 0;
+      EXPECT_NEAR(lost / 9973.0, 0.3, 0.02) << step_s;
+    }
+  }
+}
+
+TEST(PingProbes, ReplayedPingsLoseWhatTheLogLostAndHalfOfItEachWay) {
+  for (const uint32_t burst : {1U, 3U, 20U}) {
+    std::string text;
+    for (uint32_t ping = 0; ping < 6000; ++ping) {
+      if ((ping + 50) % 100 >= burst) text += reply_line(ping * 0.01, static_cast<int>(ping) + 1);
+    }
+    const Endpoint dish = endpoint_with(kProbed, text);
+    const StepSeries &up = dish.up_trace.loss, &down = dish.down_trace.loss;
+    EXPECT_NEAR(up.mean(RunTime{}, RunTime{60s}), down.mean(RunTime{}, RunTime{60s}), 1e-4);
+    for (const Nanos reply_after : {21ms, 30ms, 40ms}) {
+      uint32_t lost = 0;
+      for (RunTime time{500us}; time < RunTime{60s}; time += 1ms)
+        lost += up.at(time).value == 1 || down.at(time + reply_after).value == 1 ? 1 : 0;
+      EXPECT_EQ(lost, 600 * burst);
     }
   }
 }

@@ -176,8 +176,9 @@ TEST(RecordedTrace, AHoleIsAnOutageOrHoldsAsTheScenarioSays) {
     const std::string text = pings(no_reply);
     EXPECT_THAT(refusal_of([&] { traced(text); }),
                 HasSubstr("every 1 s, but leave a hole, of 5 s after line 4"));
-    const LinkTrace lost =
-        endpoint_with(kHeldTrace + "loss = '1 %'\ntrace_holes = 'outage'", text).down_trace;
+    const Endpoint dish = endpoint_with(kHeldTrace + "loss = '1 %'\ntrace_holes = 'outage'", text);
+    EXPECT_THAT(dish.down_trace.loss.at(RunTime{4s}), testing::FieldsAre(1, RunTime{3040ms}, RunTime{8s}));
+    const LinkTrace& lost = dish.up_trace;
     EXPECT_THAT(lost.loss.at(RunTime{4s}), testing::FieldsAre(1, RunTime{3s}, RunTime{8s}));
     EXPECT_EQ(lost.loss.at(RunTime{2s}).value, 0.01);
     EXPECT_EQ(lost.loss.at(RunTime{8s}).value, 0.01);

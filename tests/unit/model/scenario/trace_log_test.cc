@@ -57,13 +57,15 @@ struct Pings {
   }
 
   // How many the link treats otherwise than the log says.
-  size_t misread(const LinkTrace& link) const {
+  size_t misread(const Endpoint& dish) const {
     size_t wrong = 0;
     for (size_t ping = 0; ping < trips_us.size(); ++ping) {
       const RunTime time{10ms * static_cast<int64_t>(ping) + 5ms};
-      const bool is_lost = !link.loss.empty() && link.loss.at(time).value == 1;
-      const int64_t trip_us = is_lost ? 0 : std::llround(link.delay_ns.at(time).value / 500);
-      wrong += trip_us != trips_us[ping] ? 1 : 0;
+      for (const LinkTrace* const link : {&dish.up_trace, &dish.down_trace}) {
+        const int64_t trip_us =
+            is_cut_either_way(dish, time) ? 0 : std::llround(link->delay_ns.at(time).value / 500);
+        wrong += trip_us != trips_us[ping] ? 1 : 0;
+      }
     }
     return wrong;
   }
@@ -77,10 +79,8 @@ TEST(PingLog, EachPingHasItsOwnFateFromWhenItWasSent) {
     const Pings pings{percent, first_number};
     for (const bool with_unanswered : {false, true}) {
       SCOPED_TRACE(fmt::format("{}% lost, -O {}", percent, with_unanswered));
-      EXPECT_EQ(pings.misread(endpoint_with(kOutages, pings.text(false, with_unanswered)).up_trace), 0U);
-      EXPECT_EQ(
-          pings.misread(endpoint_with(kOutages + kArrivals, pings.text(true, with_unanswered)).down_trace),
-          0U);
+      EXPECT_EQ(pings.misread(endpoint_with(kOutages, pings.text(false, with_unanswered))), 0U);
+      EXPECT_EQ(pings.misread(endpoint_with(kOutages + kArrivals, pings.text(true, with_unanswered))), 0U);
     }
   }
 }
