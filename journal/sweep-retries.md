@@ -48,3 +48,15 @@ It now refuses those requests at once, and its status says why. A client asks th
 
 With 45 MB to repair at 20 Mbit/s, a run on all three hosts now starts after 58 s, where it failed. `fetch` and `runs` no longer wait for a repair of 60 MB.
 One wait is left, and a first version of the test ran into it. `fetch` of a result that has too few copies first sends one to the repairing host: of 20 MB at 1 Mbit/s, it was still sending after 80 s. That copy is what "saved" promises once a third host is up, so it stays.
+
+## Hosts that are up and take no run
+
+A host that was busy, repairing, full or cut off still cost runs their tries. Now a host that cannot take a run is passed over, and waited for if the run needs it.
+
+| option | |
+|---|---|
+| Have each host report a full disk and its lost peers | Each new fault needs a new field, and a link can fail one way. Not built |
+| Read the host's name from the refusal | Over a cut link, each end blames the other. Not built |
+| **Go by when the failure came** | Before all hosts have agreed, it is a wait. After that, it counts against every host of the group, and the least doubted form the next |
+
+That takes at most a failed start for each host. With four hosts, runs of three and one host cut from the rest, six runs took 82 s, where none was done in 100 s.

@@ -100,6 +100,13 @@ def test_a_run_is_held_to_its_checks(skein):
     assert "has no number" in skein("run", "result/scenario.toml", "--offline", expect=CHECK_FAILED).stdout
 
 
+def test_check_refuses_an_arm_whose_traffic_a_run_refuses(skein):
+    file = study(skein, 'arms = [{ name = "a" }, { name = "b", set = { traffic.0.rate = "50 Tbit/s" } }]')
+    options = "--offline", "--set", "terminals.0.count=2"
+    refusal = skein("run", file, "--arm", "b", *options, expect=BAD_INPUT).stderr
+    assert refusal.split(": ")[-1] in skein("check", file, *options, expect=BAD_INPUT).stderr
+
+
 def test_an_empty_name_does_not_skip_the_arms_and_their_checks(skein):
     assert "--arm" in sweep(skein, study(skein), "--arm", "", expect=BAD_INPUT).stderr
 

@@ -159,6 +159,23 @@ def test_a_sweep_compares_demands_and_checks_them(skein, package):  # noqa: F811
         sweep("traffic.0: east -> west")
 
 
+def test_a_sweep_measures_the_demands_that_send_within_the_run(skein):
+    checks = [{"subject": "traffic.0: west -> east", "measure": "delay p99", "max": "1 s"}]
+    file = skein.write(with_matrix(skein, checks=checks))
+    later = "".join(f"west,east,9,{at},{at + 1}\n" for at in range(30, 50))
+    (skein.folder / "tm.csv").write_text("from,to,rate_mbps,start_s,stop_s\nwest,east,1,0,30\n" + later)
+    skein("sweep", file, "--offline", "--out", "study")
+    [table] = skein.folder.glob("study/runs/*/demands.csv")
+    assert {(row["start_ns"], row["stop_ns"]) for row in read(table)[1:21]} == {("2000000000",) * 2}
+
+
+def test_a_check_on_a_matrixs_own_p99_is_refused(skein):
+    checks = [{"subject": "traffic.0", "measure": "delay p99", "max": "1 s"}]
+    assert (
+        "name one" in skein("check", skein.write(with_matrix(skein, checks=checks)), expect=BAD_INPUT).stderr
+    )
+
+
 def test_check_names_the_line_of_a_mistake(skein):
     file = skein.write(with_matrix(skein))
     assert "Tokyo" in skein("check", file).output

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from support.program import FINISHED
-from support.scenario import scenario
+from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
 
@@ -31,6 +31,21 @@ def test_commands_go_to_the_other_hosts_and_a_run_that_needs_it_waits(skein, mac
     wait_until(lambda: "waiting for the repair of the store on h0" in on_all.stderr, "the run to wait")
     lab.network.shell("tc qdisc del dev to-h0 root")
     assert "running without" not in on_all.wait(FINISHED).stderr
+
+
+def test_a_sweep_waits_for_a_named_host_that_is_repairing(skein, machines):
+    lab = machines(3)
+    lab.start()
+    lab.kill(["h0"])
+    save_a_video(skein, lab, 20_000_000)
+    lab.network.shell("tc qdisc add dev to-h0 root tbf rate 1mbit burst 32k latency 50ms")
+    lab.start(["h0"], wait=False)
+    wait_until(lambda: "is listening" in lab.hosts["h0"].stderr, "h0 to listen")
+    file = skein.write(scenario(duration="100 ms", endpoints=[endpoint("london", host="h0")]))
+    sweep = skein.start("sweep", file, "--offline", "--out", "study", *lab.options)
+    wait_until(lambda: "waiting for the repair of the store on h0" in sweep.stderr, "the sweep to wait")
+    lab.network.shell("tc qdisc del dev to-h0 root")
+    assert "will try again" not in sweep.wait(FINISHED).stderr
 
 
 def bytes_from_disk(pid):

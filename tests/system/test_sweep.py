@@ -406,6 +406,48 @@ def test_a_host_with_a_full_disk_costs_no_run(skein, machines):
     assert_all_whole(skein, 8)
 
 
+def test_a_group_with_a_full_disk_takes_the_spare_host(skein, machines):
+    lab = machines(4)
+    lab.use_small_disk("h0")
+    lab.start()
+    lab.fill_disk("h0")
+    sweep(skein, skein.write(loaded()), "--offline", "--seeds", "1-2", "--hosts", 3, *lab.options)
+    assert hosts_of_runs(skein) == [["h1", "h2", "h3"]] * 2
+
+
+def test_an_interrupt_does_not_wait_for_hosts_that_cannot_reach_each_other(skein, machines):
+    lab = machines(2)
+    lab.start()
+    lab.network.cut(["h0"], ["h1"])
+    running = start_sweep(skein, skein.write(loaded()), "--offline", "--hosts", 2, *lab.options)
+    wait_until(lambda: list(skein.folder.glob("study/.pending/*.id")), "the try")
+    running.signal(signal.SIGINT)
+    assert "did not join" not in running.wait(INCOMPLETE).stderr
+
+
+def test_a_host_that_has_another_run_is_passed_over(skein, local_cluster):
+    cluster = local_cluster(2)
+    long = skein.write(scenario(duration="600 s", apps=[MARK]))
+    other = skein.start("sweep", long, "--out", "other", *cluster.options)
+    wait_until(lambda: starts(skein), "the other run")
+    sweep(skein, skein.write(loaded()), "--offline", *cluster.options)
+    assert hosts_of_runs(skein) == [["h1"]]
+    other.signal(signal.SIGINT)
+    other.wait(INCOMPLETE)
+
+
+def test_sweeps_that_race_for_a_host_lose_no_try(skein, local_cluster):
+    options = (
+        skein.write(scenario(duration="100 ms")),
+        "--offline",
+        "--seeds",
+        "1-3",
+        *local_cluster(1).options,
+    )
+    for each in [skein.start("sweep", *options, "--out", out) for out in "abcd"]:
+        assert "will try again" not in each.wait(FINISHED).stderr
+
+
 def test_with_several_runs_on_a_cluster_no_command_guesses_and_down_stops_all(skein, local_cluster):
     cluster = local_cluster(3)
     file = skein.write(scenario(duration="60 s", apps=[MARK]))

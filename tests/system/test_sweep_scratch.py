@@ -207,6 +207,14 @@ def test_no_run_can_change_an_input(skein, user):
     assert [path.read_text() for path in files] == ["old\n"] * 3
 
 
+def test_inputs_need_no_call_that_linux_5_10_lacks(skein):
+    give(skein, "file", "old\n")
+    skein.prefix += ["strace", "-f", "-o", "/dev/null", "--trace=mount_setattr", "--seccomp-bpf"]
+    skein.prefix += ["--inject=mount_setattr:error=ENOSYS"]
+    [apps] = sweep(skein, "echo new >file; cat file", seeds="1", inputs=["file"])
+    assert (apps / "app.out").read_text() == "old\n"
+
+
 def test_an_input_that_holds_the_scenarios_folder_leaves_that_the_runs_own(skein):
     script = give(skein, "bin/write", "echo new >log; cat log")
     log = give(skein, "work/log", "old\n")

@@ -53,6 +53,37 @@ def test_a_run_that_sent_nothing_has_its_zeros_among_the_values(skein):
     }
 
 
+def test_an_arm_with_no_endpoints_has_no_throughput_of_all_pairs(skein):
+    arms = [{"name": "pings"}, {"name": "empty", "set": {"endpoints": [], "apps": []}}]
+    sweep(skein, with_command(skein, "ping -c 1 new-york", arms=arms), "1")
+    assert {row["arm"] for row in table(skein, "sweep-values") if row["subject"] == "all pairs"} == {"pings"}
+
+
+def test_a_wider_grid_under_slack_keeps_its_runs(skein):
+    groups = [{"name": "users", "count": 200, "lat": 45, "lon": 0, "radius": "2000 km"}]
+    traffic = [{"from": "users", "to": "users", "rate": "10 Mbit/s"}]
+    file = skein.write(scenario(duration="100 ms", endpoints=[], terminals=groups, traffic=traffic))
+    options = "--hosts", 2, "--set", "background.slack=5ms", "--set", "background.lead=100ms", "--out", "study"
+    skein("sweep", file, *options, "--vary", "terminals.users.lon=100", expect=FINISHED)
+    wider = skein("sweep", file, *options, "--vary", "terminals.users.lon=0,100", expect=FINISHED)
+    assert "1 of 2 runs to do" in wider.stderr
+
+
+def test_a_number_that_one_run_lacks_has_no_mean(skein):
+    command = """cd $SKEIN_OUT; case $SKEIN_SEED in 1) t=20s n=12;; *) t=1m30s n=;; esac; echo 1 >sure
+        echo took $t >space.txt; printf '{"took": "%s"}' $t >go.json
+        printf "n,rtt\\n1,$n\\n" | tee a.csv >b.csv"""
+    measures = [{"file": "a.csv", "column": "rtt"}, {"file": "b.csv", "column": "rtt", "skip": ""}]
+    apps = [{"on": "london", "name": "a", "command": command, "measures": measures}]
+    tolerance = {"error": "10 s", "share": "100 %"}
+    sweep(skein, skein.write(scenario(duration="20 s", end_with="a", apps=apps, tolerance=tolerance)), "1-2")
+    means = {(row["subject"], row["measure"]) for row in table(skein, "sweep-means")}
+    assert {each for each in means if each[0].startswith("a/") and each[1] != "n"} == {
+        ("a/sure", "value"),
+        ("a/b.csv", "rtt"),
+    }
+
+
 def test_killed_applications_and_runs_warnings_are_shown(skein):
     (skein.folder / "quick.csv").write_text("time_s,delay_ms\n0,2\n")
     ends = [endpoint("london", trace="quick.csv"), endpoint("new-york")]

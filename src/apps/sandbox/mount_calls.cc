@@ -5,10 +5,6 @@
 #include <mntent.h>
 #include <sys/mount.h>
 #include <sys/statvfs.h>
-#include <sys/syscall.h>
-#ifndef MOUNT_ATTR_RDONLY  // Before glibc 2.36.
-#include <linux/mount.h>
-#endif
 
 #include <algorithm>
 #include <array>
@@ -28,6 +24,16 @@ unsigned long access_time_flags(const fs::path& folder) {
   return flags | ((status.f_flag & ST_RELATIME) != 0 ? MS_RELATIME : MS_STRICTATIME);
 }
 
+// A user namespace may not drop a mount's other flags. A remount that names none for access times keeps
+// those.
+int remount_read_only(const fs::path& place) {
+  struct statvfs status {};
+  if (statvfs(place.c_str(), &status) != 0) return -1;
+  static_assert(int{ST_NOSUID} == MS_NOSUID && int{ST_NODEV} == MS_NODEV && int{ST_NOEXEC} == MS_NOEXEC);
+  const unsigned long kept = status.f_flag & (ST_NOSUID | ST_NODEV | ST_NOEXEC);
+  return mount(nullptr, place.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY | kept, nullptr);
+}
+
 }  // namespace
 
 void mount_new(const char* type, const fs::path& folder, unsigned long flags, const char* options) {
@@ -39,11 +45,16 @@ void bind_tree(const fs::path& from, const fs::path& to) {
   check_call(mount(from.c_str(), to.c_str(), nullptr, MS_BIND | MS_REC, nullptr), "mount " + to.string());
 }
 
+// One mount at a time, since mount_setattr(2) needs Linux 5.12. Those that are covered or out of reach are so
+// for the programs too.
 void bind_read_only(const fs::path& from, const fs::path& to) {
   bind_tree(from, to);
-  const mount_attr change{.attr_set = MOUNT_ATTR_RDONLY};
-  check_call(syscall(SYS_mount_setattr, AT_FDCWD, to.c_str(), AT_RECURSIVE, &change, sizeof change),
-             fmt::format("make {} read-only, as Linux 5.12 and later can", to.string()));
+  check_call(remount_read_only(to), fmt::format("make {} read-only", to.string()));
+  for (const fs::path& place : mount_places()) {
+    if (!is_at_or_below(place, to) || remount_read_only(place) == 0) continue;
+    if (errno != ENOENT && errno != ENOTDIR && errno != EACCES && errno != EINVAL)
+      throw_system_error(fmt::format("make {} read-only", place.string()));
+  }
 }
 
 std::vector<fs::path> mount_places() {

@@ -12,7 +12,7 @@ void mount_new(const char* type, const std::filesystem::path& folder, unsigned l
                const char* options = nullptr);
 // With all that is mounted below `from`.
 void bind_tree(const std::filesystem::path& from, const std::filesystem::path& to);
-// The same, but nothing there can be written. It needs Linux 5.12.
+// The same, but nothing there can be written.
 void bind_read_only(const std::filesystem::path& from, const std::filesystem::path& to);
 // Where something is mounted, in the caller's namespace. A folder comes before what is in it.
 std::vector<std::filesystem::path> mount_places();

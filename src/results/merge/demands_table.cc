@@ -38,10 +38,10 @@ std::vector<const Traffic*> entries_with_demands(const Scenario& scenario) {
 
 void append_demand(std::string& text, const DemandRow& row, std::span<const std::string> ends, RunTime end) {
   const DemandTally& tally = row.tally;
-  const RunTime stop = std::max(row.start, std::min(row.stop, end));
+  const RunTime start = std::min(row.start, end), stop = std::clamp(row.stop, start, end);
   const auto bps = [&](uint64_t bytes) -> std::optional<int64_t> {
-    if (stop == row.start) return std::nullopt;
-    return std::llround(8 * static_cast<double>(bytes) / to_seconds(stop - row.start));
+    if (stop == start) return std::nullopt;
+    return std::llround(8 * static_cast<double>(bytes) / to_seconds(stop - start));
   };
   std::optional<Nanos> least, mean, p99;
   std::optional<uint64_t> distance_m;
@@ -54,7 +54,7 @@ void append_demand(std::string& text, const DemandRow& row, std::span<const std:
     if (distance_m > 0U)
       stretch = fmt::format("{:.4f}", to_seconds(*mean) * kLightSpeed / static_cast<double>(*distance_m));
   }
-  append_row(text, row.entry, ends[row.from], ends[row.to], row.start, stop, std::llround(row.rate_bps),
+  append_row(text, row.entry, ends[row.from], ends[row.to], start, stop, std::llround(row.rate_bps),
              tally.offered(), tally.delivered, tally.queue_full, tally.no_link,
              bps(tally.delivered_bytes + tally.dropped_bytes), bps(tally.delivered_bytes), least, mean, p99,
              distance_m, stretch);

@@ -8,9 +8,7 @@
 #include "base/text.hh"
 #include "cluster/capacity/preview.hh"
 #include "cluster/run/core_affinity.hh"
-#include "model/placement/endpoint_placement.hh"
 #include "model/scenario/read_slack.hh"
-#include "model/scenario/without_terminals.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
 #include "results/replay/packet_list.hh"
@@ -68,13 +66,8 @@ class CheckCommand final : public Command {
     const std::optional<size_t> fewer = fewer_hosts(scenario, hosts, given_.options, hosts.size());
     std::vector<HostRoom> rooms = rooms_for(scenario, hosts, given_.options);
     Preview preview{std::move(scenario), std::move(rooms), kThoroughSurvey};
-    check_for_run(preview.network, hosts);
+    check_for_run(preview, hosts);
     const bool are_here = std::ranges::all_of(hosts, &HostSpec::is_loopback);
-    if (are_here) {
-      const CoreAffinity refuses_missing_cores{given_.options.cores};
-      check_timeline_fits(preview.network, epochs_ahead(preview.network, TimelineOptions{}.ahead),
-                          preview.found.largest_slot);
-    }
     go_by_dry_runs(preview, bundle, given_.options, are_here);
     nlohmann::ordered_json json = preview_json(preview, given_.scenario.overrides.scale);
     json["fit"]["fewer_hosts"] = fewer ? nlohmann::ordered_json(*fewer) : nullptr;
@@ -87,24 +80,30 @@ class CheckCommand final : public Command {
  private:
   bool knows_hosts() const { return !given_.hosts.cluster.empty() || given_.hosts.count > 0; }
 
-  void check_for_run(const Network& network, const std::vector<HostSpec>& hosts) const {
+  void check_for_run(const Preview& preview, const std::vector<HostSpec>& hosts) const {
+    const Network& network = preview.network;
     if (given_.scenario.overrides.has_real_packets)
       check_slack_with_real_packets(network.scenario().background);
     if (!given_.packets.empty()) check_listed_entries(network, given_.packets);
-    if (!given_.options.offline && std::ranges::all_of(hosts, &HostSpec::is_loopback))
-      check_congestion_controls(network.scenario());
+    if (!std::ranges::all_of(hosts, &HostSpec::is_loopback)) return;
+    if (!given_.options.offline) check_congestion_controls(network.scenario());
+    const CoreAffinity refuses_missing_cores{given_.options.cores};
+    check_timeline_fits(network, epochs_ahead(network, TimelineOptions{}.ahead), preview.found.largest_slot);
   }
 
   void check_arm(const ScenarioFile& file, const std::string& arm, const std::vector<HostSpec>& hosts) const {
     Overrides overrides = given_.scenario.overrides;
     overrides.arm = arm;
-    const Scenario scenario = file.load(overrides).scenario;
-    std::vector<std::string> names;
-    std::ranges::transform(hosts, std::back_inserter(names), &HostSpec::name);
+    LoadedScenario loaded = file.load(overrides);
+    given_.leave_only_the_check(loaded);
+    Scenario& scenario = loaded.scenario;
+    for (Endpoint& endpoint : scenario.endpoints) {
+      if (!knows_hosts()) endpoint.host.clear();
+    }
     try {
       refuse_impossible_checks(scenario);
-      if (knows_hosts()) place_endpoints(scenario, names);
-      check_for_run(Network{without_terminals(scenario)}, hosts);
+      std::vector<HostRoom> rooms = rooms_of(hosts, given_.options);
+      check_for_run(Preview{std::move(scenario), std::move(rooms), kQuickSurvey}, hosts);
     } catch (const InputError& error) {
       throw InputError(fmt::format("arm {}: {}", excerpt(arm), error.what()));
     }

@@ -59,13 +59,14 @@ class SweepCommand final : public Command {
     if (request_.hosts > 0 || request_.cluster.empty()) hosts = std::max(request_.hosts, 1U);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
-                         arms_, hosts);
+                         arms_, hosts, SweepFolder::cuts_of(out_));
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
     const Jobs jobs = make_jobs(plan, request_);
     const SweepFolder folder(out_);
+    folder.note_cuts(plan.cuts());
     Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
     sweep.run(jobs);

@@ -198,7 +198,8 @@ void remove_refused(const HostDirectory& directory, const HostSpec& first, const
   }
 }
 
-// The hosts take that for a mistake in the scenario.
+}  // namespace
+
 void require_named_hosts(const Cluster& cluster, const std::vector<HostSpec>& present,
                          const ScenarioBundle& bundle) {
   if (present.size() == cluster.hosts.size()) return;
@@ -212,8 +213,6 @@ void require_named_hosts(const Cluster& cluster, const std::vector<HostSpec>& pr
     }
   }
 }
-
-}  // namespace
 
 std::string new_run_id() {
   const auto now = std::chrono::system_clock::now();
@@ -287,8 +286,12 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
   };
   auto starts = std::async(std::launch::async, [&] { return in_parallel(reserved.hosts.size(), start); });
   // Hosts that wait for the wall clock start at once if they are to stop.
-  while (starts.wait_for(std::chrono::milliseconds{500}) == std::future_status::timeout) {
-    if (was_interrupted()) ask_to_stop(directory, run);
+  for (int asked = 0; starts.wait_for(std::chrono::milliseconds{500}) == std::future_status::timeout;) {
+    if (!was_interrupted()) continue;
+    ask_to_stop(directory, run);
+    // A sweep has no use for a stopped run, and hosts that cannot reach each other are slow to say so.
+    if (++asked < 4 || options.on_stall == OnStall::kWait) continue;
+    for (const auto& host : reserved.channels) host->shut_down();
   }
   const std::vector<std::optional<NoStart>> failures = starts.get();
   if (std::find(failures.begin(), failures.end(), std::nullopt) != failures.end()) return;

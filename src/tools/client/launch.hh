@@ -46,6 +46,11 @@ std::string new_run_id();
 std::vector<RunPlan> split_cores(const std::vector<HostSpec>& hosts, const Cores& cores,
                                  const std::filesystem::path& cpu_folder = kCpuFolder);
 
+// Throws Unreachable if an endpoint names a host of the cluster that is not present. The others would take
+// that for a mistake in the scenario.
+void require_named_hosts(const Cluster& cluster, const std::vector<HostSpec>& present,
+                         const ScenarioBundle& bundle);
+
 // Starts a run on the hosts that answer, and returns once it has begun. Hosts on several machines first
 // rehearse, which chooses the order and may leave some out. It names on stderr the hosts that it leaves
 // out. The run needs nothing more from this process.

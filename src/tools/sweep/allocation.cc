@@ -25,17 +25,18 @@ namespace {
 // does not change a run's size, so the first stands for all. No run starts before this returns, so it uses a
 // few threads.
 template <typename Judge>
-auto judge_each(const SweepPlan& plan, const Judge& judge) {
+auto judge_each(const SweepPlan& plan, bool offline, const Judge& judge) {
   constexpr size_t kMostThreads = 8;
   const std::vector<PlannedRun>& runs = plan.runs();
   const auto count = static_cast<size_t>(std::ranges::count(runs, runs.front().seed, &PlannedRun::seed));
   const size_t threads = std::min<size_t>(usable_cores(), kMostThreads);
   std::vector<decltype(judge(Scenario{}))> found;
   while (found.size() < count) {
-    std::ranges::move(
-        in_parallel(std::min(threads, count - found.size()),
-                    [&](size_t at) { return judge(load_bundle(runs[found.size() + at].bundle())); }),
-        std::back_inserter(found));
+    std::ranges::move(in_parallel(std::min(threads, count - found.size()),
+                                  [&](size_t at) {
+                                    return judge(load_bundle(runs[found.size() + at].bundle_to_run(offline)));
+                                  }),
+                      std::back_inserter(found));
   }
   return found;
 }
@@ -59,7 +60,7 @@ RunNeeds needs_of(const SweepPlan& plan, const AllocationRequest& request) {
     return needs;
   };
   RunNeeds most{.emulator_cores = 1, .memory_bytes = 1};
-  for (const RunNeeds& needs : judge_each(plan, needs_of_run)) {
+  for (const RunNeeds& needs : judge_each(plan, request.options.offline, needs_of_run)) {
     most = {std::max(most.emulator_cores, needs.emulator_cores), std::max(most.app_cores, needs.app_cores),
             std::max(most.memory_bytes, needs.memory_bytes)};
   }
@@ -91,7 +92,7 @@ GroupSize group_size(const SweepPlan& plan, const AllocationRequest& request) {
     return {wanted, std::min(fewest, wanted)};
   };
   GroupSize most;
-  for (const GroupSize& size : judge_each(plan, size_for))
+  for (const GroupSize& size : judge_each(plan, request.options.offline, size_for))
     most = {std::max(most.wanted, size.wanted), std::max(most.least, size.least)};
   return most;
 }
@@ -132,7 +133,8 @@ std::vector<Job> jobs_here(const SweepPlan& plan, const AllocationRequest& reque
     Allocation allocation{.private_hosts = std::max(request.hosts, 1U), .options = request.options};
     allocation.options.cores = share_of(pinned, at, jobs.size());
     allocation.cores = joined(allocation.options.cores, share_of(others, at, jobs.size()));
-    jobs[at] = {.cores = allocation.cores, .allocate = [allocation] { return allocation; }};
+    jobs[at] = {.cores = allocation.cores,
+                .allocate = [allocation](const PlannedRun&) { return allocation; }};
   }
   return jobs;
 }
@@ -143,28 +145,49 @@ Cluster part_of(const Cluster& cluster, const HostPool::Hosts& hosts) {
   return part;
 }
 
-bool takes_a_run(const Reply& reply) { return reply.is_ready() && !reply.wants_a_gap(); }
+bool takes_a_run(const Reply& reply) {
+  return reply.is_ready() && !reply.wants_a_gap() && reply.status->is_idle();
+}
 
-// Throws if too few are up.
-HostPool::Hosts muster(HostPool& pool, size_t job, const Roster& roster, size_t least) {
+[[noreturn]] void wait_for(const std::string& host, const Status& status) {
+  throw HostsAreComing(status.is_idle() ? fmt::format("waiting for the repair of the store on {}", host)
+                                        : fmt::format("waiting for run {} on {}", status.run, host));
+}
+
+// A host that answers, but takes no run just now, is passed over if the run can do without it, and otherwise
+// waited for. Throws if too few are up.
+HostPool::Hosts muster(HostPool& pool, size_t job, const Roster& roster, size_t least,
+                       const PlannedRun& run) {
+  const Cluster cluster = roster.cluster();
+  HostPool::Hosts named;
+  for (size_t host = 0; host < cluster.hosts.size(); ++host) {
+    if (run.named_hosts.contains(cluster.hosts[host].name)) named.push_back(host);
+  }
   std::optional<HostDirectory> called;
   std::vector<Reply> replies;
-  HostPool::Hosts group = pool.muster(job, [&](const HostPool::Hosts& hosts) {
+  const auto call_roll = [&](const HostPool::Hosts& hosts) {
     replies = called.emplace(part_of(roster.cluster(), hosts)).call_roll();
     HostPool::Hosts ready;
     for (size_t at = 0; at < hosts.size(); ++at) {
       if (takes_a_run(replies[at])) ready.push_back(hosts[at]);
     }
     return ready;
-  });
-  if (!group.empty()) return group;
-  std::vector<size_t> repairing, down;
+  };
+  HostPool::Hosts group = pool.muster(job, call_roll, std::chrono::steady_clock::now(), named);
+  const auto answering =
+      std::ranges::count_if(replies, [](const Reply& reply) { return reply.status.has_value(); });
+  std::vector<size_t> down;
   for (size_t at = 0; at < replies.size(); ++at) {
-    if (!takes_a_run(replies[at])) (replies[at].status ? repairing : down).push_back(at);
+    const std::string& name = called.value().cluster().hosts[at].name;
+    const bool is_needed =
+        group.empty() ? std::cmp_greater_equal(answering, least) : run.named_hosts.contains(name);
+    if (const std::optional<Status>& status = replies[at].status; !status) {
+      down.push_back(at);
+    } else if (is_needed && !takes_a_run(replies[at])) {
+      wait_for(name, *status);
+    }
   }
-  if (replies.size() - down.size() >= least)
-    throw HostsAreComing(
-        fmt::format("waiting for the repair of the store on {}", called.value().names_of(repairing)));
+  if (!group.empty()) return group;
   called.value().require_answer(replies);
   if (const auto refusal = std::ranges::find_if(replies, &Reply::refused); refusal != replies.end())
     throw Refused(refusal->trouble);
@@ -206,13 +229,39 @@ Jobs jobs_on(const Cluster& cluster, const SweepPlan& plan, const AllocationRequ
   const auto further = [=, made = std::make_shared<size_t>(0)] {
     std::vector<Job> jobs;
     for (const size_t count = pool->grow_to(roster->follow_file()); *made < count; ++*made) {
-      jobs.push_back({common.cores, size.wanted, [=, job = *made] {
-                        return on_hosts(common, *roster, muster(*pool, job, *roster, size.least));
+      jobs.push_back({common.cores, size.wanted, [=, job = *made](const PlannedRun& run) {
+                        Allocation allocation =
+                            on_hosts(common, *roster, muster(*pool, job, *roster, size.least, run));
+                        allocation.note_start = [=](bool has_started) {
+                          pool->note_start(job, has_started, std::chrono::steady_clock::now());
+                        };
+                        return allocation;
                       }});
     }
     return jobs;
   };
-  return {further(), further};
+  return {further(), further, cluster.hosts.size() > size.least ? cluster.hosts.size() : 0};
+}
+
+// Until every host has agreed to the run, a refusal says nothing about the run, nor against a host.
+void launch_on_group(const Allocation& allocation, const HostDirectory& directory, const std::string& id,
+                     const ScenarioBundle& bundle, RunOptions options) {
+  bool have_agreed = false;
+  options.on_chosen = [&](const ChosenHosts& /*hosts*/) { have_agreed = true; };
+  try {
+    launch(directory, id, bundle, options);
+  } catch (const InputError&) {
+    if (have_agreed)
+      require_named_hosts(allocation.whole.value_or(directory.cluster()), directory.cluster().hosts, bundle);
+    throw;
+  } catch (const std::runtime_error& error) {
+    const bool is_declined = dynamic_cast<const CatchingUp*>(&error) != nullptr ||
+                             dynamic_cast<const HostDeclined*>(&error) != nullptr;
+    if (!have_agreed && is_declined) throw HostsAreComing(fmt::format("waiting, since {}", error.what()));
+    if (have_agreed) allocation.note_start(false);
+    throw;
+  }
+  allocation.note_start(true);
 }
 
 }  // namespace
@@ -224,7 +273,7 @@ void Allocation::run(const std::string& id, const ScenarioBundle& bundle, const 
   if (group) {
     const HostDirectory directory(*group);
     fresh.on_stall = OnStall::kGiveUp;
-    launch(directory, id, bundle, fresh);
+    launch_on_group(*this, directory, id, bundle, fresh);
     follow_run(directory, id, nullptr, fresh.on_stall);
   } else {
     const PrivateCluster hosts(id, private_hosts);
@@ -243,20 +292,14 @@ StoredRun Allocation::check(Client& client, const StoredRun& stored) const {
       });
 }
 
-GroupState Allocation::state() const {
-  if (!group) return {};
+size_t Allocation::count_answering() const {
+  if (!group) return 0;
   const HostDirectory directory(*group);
   const std::vector<Reply> replies = directory.call_roll();
   // The other groups' hosts save their results on this one's too, so they are told.
   if (!unseen_among(replies).empty()) HostDirectory(whole.value()).call_roll();
   directory.require_answer(replies);
-  GroupState state;
-  for (const Reply& reply : replies) {
-    if (!reply.status) continue;
-    ++state.answering;
-    state.is_taken |= !reply.status->is_idle();
-  }
-  return state;
+  return std::ranges::count_if(replies, [](const Reply& reply) { return reply.status.has_value(); });
 }
 
 Jobs make_jobs(const SweepPlan& plan, const AllocationRequest& request) {

@@ -20,7 +20,9 @@ NamedMeasures named_measures_of(const Scenario& scenario);
 struct AppMeasurements {
   Measurements measurements;
   std::vector<std::string> unread;  // A file and the reason, for all that is left out and might be a number.
-  Measurements words;               // Names with no number, which another run may have. Each value is 0.
+  // Names with no number, which another run may have. Each value is 0. Those that are kNamed have `skip`'s
+  // leave.
+  Measurements words;
   std::vector<std::string> other_files;  // Of kinds that are not read.
   std::vector<UnsureNumber> unsure;
   std::vector<std::string> failures;  // That files report, and named files that cannot be read.

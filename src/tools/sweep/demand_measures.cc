@@ -19,7 +19,7 @@ std::string subject_of_demand(int64_t entry, std::string_view from, std::string_
       start == RunTime{} ? "" : fmt::format(" at {} s", static_cast<double>(to_ns(start)) / 1e9));
 }
 
-// Keeps those with the greatest rates, and of equal ones the first.
+// Keeps those with the greatest rates, and of equal ones the first. It is offered those that send in the run.
 template <typename Item>
 class LargestDemands {
  public:
@@ -89,7 +89,7 @@ Measurements measure_demands(const std::filesystem::path& result) {
        row.next();) {
     const int64_t entry = row.integer("entry");
     entries[entry].all.add(row);
-    entries[entry].largest.offer(row.integer("rate_bps"), [&] {
+    entries[entry].largest.offer(row.has("offered_bps") ? row.integer("rate_bps") : 0, [&] {
       DemandSums own;
       own.add(row);
       return std::pair{
@@ -115,6 +115,7 @@ std::set<std::string> subjects_of_demands(const Scenario& scenario) {
     const std::vector<DemandMatrix::End>& ends = traffic.matrix->ends;
     LargestDemands<std::string> largest;
     for (const DemandMatrix::Row& row : traffic.matrix->rows) {
+      if (row.start >= std::min(row.stop, RunTime{scenario.duration})) continue;
       largest.offer(std::llround(row.rate_bps), [&] {
         return subject_of_demand(traffic.listed_as, ends[row.from].name, ends[row.to].name, row.start);
       });

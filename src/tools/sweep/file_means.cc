@@ -48,6 +48,7 @@ std::string flaw_of(const Series& series, bool skips_gaps) {
 // Or a note that says why there is none.
 void give_mean(FileMeans& means, Measure measure, const Series& series, bool skips_gaps,
                AppMeasurements& all) {
+  if (skips_gaps && series.numbers() + series.words() == 0) all.words[measure] = 0;
   if (const std::string flaw = flaw_of(series, skips_gaps); !flaw.empty()) {
     means.note(fmt::format("{} {}, so it has no mean", excerpt(measure.name), flaw));
     return;

@@ -12,15 +12,18 @@ HostPool::HostPool(size_t hosts, size_t most_jobs, GroupSize size) : size_(size)
 
 size_t HostPool::grow_to(size_t hosts) {
   const std::lock_guard lock(mutex_), list(groups_mutex_);
-  for (; hosts_ < hosts; ++hosts_) spares_.push_back(hosts_);
-  groups_.resize(std::min(hosts_ / size_.wanted, most_jobs_));
+  for (; doubts_.size() < hosts; doubts_.emplace_back()) spares_.push_back(doubts_.size());
+  groups_.resize(std::min(doubts_.size() / size_.wanted, most_jobs_));
   return groups_.size();
 }
 
-HostPool::Hosts HostPool::muster(size_t job, const RollCall& call_roll) {
-  std::unique_lock list(groups_mutex_);
-  Hosts& group = groups_[job];
-  list.unlock();
+HostPool::Hosts& HostPool::group_of(size_t job) {
+  const std::lock_guard list(groups_mutex_);
+  return groups_[job];
+}
+
+HostPool::Hosts HostPool::muster(size_t job, const RollCall& call_roll, Moment now, const Hosts& named) {
+  Hosts& group = group_of(job);
   if (group.size() == size_.wanted && call_roll(group) == group) return group;
   const std::lock_guard lock(mutex_);
   spares_.insert(spares_.end(), group.begin(), group.end());
@@ -28,9 +31,29 @@ HostPool::Hosts HostPool::muster(size_t job, const RollCall& call_roll) {
   group.clear();
   Hosts up = call_roll(spares_);
   if (up.size() < size_.least) return {};
-  up.resize(std::min(up.size(), size_.wanted));
+  const auto rank_of = [&](size_t host) {
+    if (std::ranges::count(named, host) > 0) return -1;
+    return now < doubts_[host].until ? doubts_[host].failures : 0;
+  };
+  std::ranges::stable_sort(up, {}, rank_of);
+  const auto trusted = std::ranges::count_if(up, [&](size_t host) { return rank_of(host) <= 0; });
+  up.resize(std::clamp(static_cast<size_t>(trusted), size_.least, size_.wanted));
+  std::ranges::sort(up);
   std::erase_if(spares_, [&](size_t host) { return std::ranges::binary_search(up, host); });
   return group = std::move(up);
+}
+
+void HostPool::note_start(size_t job, bool has_started, Moment now) {
+  constexpr Nanos kDoubtOfFailure = std::chrono::minutes{3};
+  Hosts& group = group_of(job);
+  const std::lock_guard lock(mutex_);
+  for (const size_t host : group) {
+    const int failures = has_started ? 0 : doubts_[host].failures + 1;
+    doubts_[host] = {failures, now + failures * kDoubtOfFailure};
+  }
+  if (has_started) return;
+  spares_.insert(spares_.end(), group.begin(), group.end());
+  group.clear();
 }
 
 }  // namespace skein

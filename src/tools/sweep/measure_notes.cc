@@ -41,6 +41,34 @@ std::vector<RunFigures> in_common_units(std::vector<RunFigures> figures, Measure
   return figures;
 }
 
+// Formats change as numbers grow, and rows go blank as probes fail, so the run that lacks one is often the
+// worst.
+std::vector<RunFigures> doubting_lacks(std::vector<RunFigures> figures, size_t arms, MeasurePool& pool) {
+  for (size_t arm = 0; arm < arms; ++arm) {
+    std::vector<RunFigures*> runs;
+    std::unordered_map<const Measure*, size_t> runs_with;
+    for (size_t at = arm; at < figures.size(); at += arms) {
+      if (!figures[at].counts()) continue;
+      runs.push_back(&figures[at]);
+      for (const MeasuredValue& each : figures[at].values) ++runs_with[each.measure];
+      for (const MeasuredValue& each : figures[at].words) {
+        if (each.measure->kind == Measure::Kind::kNamed) ++runs_with[each.measure];
+      }
+    }
+    std::map<std::pair<std::string_view, std::string_view>, size_t> in_any_unit;
+    for (const auto& [measure, count] : runs_with) {
+      if (measure->is_of_app()) in_any_unit[{measure->subject, measure->name}] += count;
+    }
+    std::vector<UnsureNumber> lacks;
+    for (const auto& [label, count] : in_any_unit) {
+      if (count < runs.size())
+        lacks.push_back({std::string{label.first}, std::string{label.second}, "some runs of an arm lack it"});
+    }
+    for (const UnsureNumber* lack : pool.share_unsure(lacks)) runs.back()->unsure.push_back(lack);
+  }
+  return figures;
+}
+
 std::vector<RunFigures> without_unsure(std::vector<RunFigures> figures) {
   std::set<std::pair<std::string_view, std::string_view>> unsure;
   for (const RunFigures& run : figures) {
@@ -49,8 +77,7 @@ std::vector<RunFigures> without_unsure(std::vector<RunFigures> figures) {
   }
   for (RunFigures& run : figures) {
     std::erase_if(run.values, [&](const MeasuredValue& each) {
-      return each.measure->kind == Measure::Kind::kApplication &&
-             unsure.contains({each.measure->subject, each.measure->name});
+      return each.measure->is_of_app() && unsure.contains({each.measure->subject, each.measure->name});
     });
   }
   return figures;
@@ -88,7 +115,7 @@ std::vector<std::string> notes_on_measures(std::span<const RunFigures> figures) 
   for (const RunFigures& run : figures) {
     for (const std::string& note : run.unread) ++runs_with[note];
     for (const auto& [word, nothing] : run.words) {
-      if (units.contains({word->subject, word->name}))
+      if (word->kind != Measure::Kind::kNamed && units.contains({word->subject, word->name}))
         ++runs_with[fmt::format("{}: {} has no number", word->subject, excerpt(word->name))];
     }
     other_files.insert(run.other_files.begin(), run.other_files.end());

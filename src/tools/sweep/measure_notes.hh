@@ -9,6 +9,9 @@ namespace skein {
 // The same runs, with each measure in one unit wherever its units can be converted.
 std::vector<RunFigures> in_common_units(std::vector<RunFigures> figures, MeasurePool& pool);
 
+// The same runs, in which a number is also unsure if only some of an arm's runs that count have it. The runs
+// go round that many `arms`.
+std::vector<RunFigures> doubting_lacks(std::vector<RunFigures> figures, size_t arms, MeasurePool& pool);
 // The same runs, with no value of a number that is unsure in any run that counts. A mean of the others would
 // be one of the runs in which nothing went wrong.
 std::vector<RunFigures> without_unsure(std::vector<RunFigures> figures);

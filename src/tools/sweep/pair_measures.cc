@@ -133,8 +133,8 @@ Measurements measure_pairs(const std::filesystem::path& result, bool lacks_expir
 bool has_end_among(const Measure& measure, const std::set<std::string>& endpoints) {
   const std::string& subject = measure.subject;
   const size_t arrow = subject.find(kPairArrow);
-  return arrow != std::string::npos && (endpoints.contains(subject.substr(0, arrow)) ||
-                                        endpoints.contains(subject.substr(arrow + kPairArrow.size())));
+  return endpoints.contains(subject.substr(0, arrow)) ||
+         (arrow != std::string::npos && endpoints.contains(subject.substr(arrow + kPairArrow.size())));
 }
 
 }  // namespace skein

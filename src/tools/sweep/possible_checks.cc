@@ -4,6 +4,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/demand_matrix.hh"
 #include "model/scenario/suggest.hh"
 #include "tools/sweep/checks.hh"
 #include "tools/sweep/demand_measures.hh"
@@ -37,6 +38,13 @@ bool is_of_users(const MeasureCheck& check, const Scenario& scenario) {
   return false;
 }
 
+bool is_of_several_demands(const MeasureCheck& check, const Scenario& scenario) {
+  return std::ranges::any_of(scenario.traffic, [&](const Traffic& traffic) {
+    return traffic.matrix && traffic.matrix->rows.size() > 1 &&
+           check.subject == fmt::format("traffic.{}", traffic.listed_as);
+  });
+}
+
 // None for an application's file, which may hold any.
 OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scenario) {
   namespace own = own_measures;
@@ -44,6 +52,12 @@ OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scena
   if (subject == kAllPairs) return {own::kOfAllPairs.begin(), own::kOfAllPairs.end()};
   if (subject == own::kWholeRun) return {own::kOfWholeRun.begin(), own::kOfWholeRun.end()};
   const std::set<std::string> demands = subjects_of_demands(scenario);
+  if (check.measure == own::kDemandP99.name && is_of_several_demands(check, scenario)) {
+    refuse_check(check,
+                 fmt::format(R"(each demand of {0} has its own {1}, and the entry has none; name one, )"
+                             R"(as in "{0}: FROM -> TO")",
+                             subject, check.measure));
+  }
   if (demands.contains(check.subject)) return {own::kOfDemand.begin(), own::kOfDemand.end()};
   if (subject.starts_with("traffic.") && subject.find(": ") != subject.npos && !demands.empty()) {
     refuse_check(

@@ -1,12 +1,13 @@
 #include "tools/sweep/run_queue.hh"
 
 #include <algorithm>
+#include <utility>
 
 namespace skein {
 namespace {
 
 constexpr Nanos kShortestRest = std::chrono::milliseconds{500};
-constexpr int kMostDoublings = 6;
+constexpr int kMostDoublings = 6, kRestPerWaste = 10;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ std::optional<size_t> RunQueue::take(size_t allocation, Moment now) {
   const size_t run = waiting_.front();
   waiting_.pop_front();
   ++under_way_;
+  allocations_[allocation].took_at = now;
   return run;
 }
 
@@ -56,6 +58,7 @@ bool RunQueue::fail(size_t allocation, size_t run, Failure failure, Moment now) 
   Health& health = allocations_[allocation];
   const int earlier = health.failures;
   const Moment since = had_started ? now : health.failing_since.value_or(now);
+  const Nanos wasted = had_started ? Nanos{0} : now - health.took_at;
   health = {.has_answered = true, .failures = earlier + 1, .failing_since = since};
   // A host may be away, or cut off from the rest, in or beyond this allocation.
   const bool is_outage = rolls_[allocation].latest < rolls_[allocation].most ||
@@ -63,10 +66,15 @@ bool RunQueue::fail(size_t allocation, size_t run, Failure failure, Moment now) 
   const bool may_mend = is_outage && !had_started && now - since < kLongestAbsence;
   const bool others_may_do_better = std::ranges::any_of(
       allocations_, [&](const Health& each) { return each.is_well() || each.may_return(now); });
-  if (others_may_do_better || may_mend)
+  const bool gets_other_hosts = failure == Failure::kAtStart && std::cmp_less(earlier, regroupings_);
+  if (others_may_do_better || (may_mend && !gets_other_hosts))
     health.rests_until = now + kShortestRest * (1 << std::min(earlier, kMostDoublings));
+  // A host that is cut off is slow to fail, and keeps a run from the others meanwhile.
+  if (others_may_do_better)
+    health.rests_until =
+        std::max(health.rests_until, now + std::min(kRestPerWaste * wasted, kLongestAbsence));
   // Hosts that fail at everything say nothing about this run.
-  if (!may_mend && (earlier == 0 || !others_may_do_better))
+  if (!may_mend && !gets_other_hosts && (earlier == 0 || !others_may_do_better))
     (failure == Failure::kHostLost ? spoiled_ : failed_).push_back(run);
   if (std::ranges::count(failed_, run) >= kTries || std::ranges::count(spoiled_, run) >= kLosses)
     return false;

@@ -29,8 +29,13 @@ class RunQueue {
     kRefused,   // Its settings are at fault, or this machine is.
   };
 
-  RunQueue(std::deque<size_t> runs, size_t allocations)
-      : waiting_(std::move(runs)), allocations_(allocations), rolls_(allocations) {}
+  // An allocation that cannot start a run gets other hosts, and after so many `regroupings` has been without
+  // each.
+  RunQueue(std::deque<size_t> runs, size_t allocations, size_t regroupings = 0)
+      : waiting_(std::move(runs)),
+        allocations_(allocations),
+        rolls_(allocations),
+        regroupings_(regroupings) {}
 
   void add_allocation() {
     allocations_.emplace_back();
@@ -60,7 +65,7 @@ class RunQueue {
     bool has_answered = false;
     int failures = 0;  // In a row.
     std::optional<Moment> absent_since, failing_since;
-    Moment rests_until{};
+    Moment rests_until{}, took_at{};
 
     bool is_well() const { return failures == 0 && !absent_since; }
     bool may_return(Moment now) const {
@@ -78,6 +83,7 @@ class RunQueue {
   std::vector<size_t> failed_, spoiled_;  // A run is in one of them once for each try that counted.
   std::vector<Health> allocations_;
   std::vector<Roll> rolls_;
+  size_t regroupings_;
   bool has_started_any_ = false;
   size_t under_way_ = 0;  // Each may still come back to `waiting_`.
 };

@@ -10,7 +10,6 @@
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "cluster/capacity/amounts.hh"
-#include "model/scenario/replayed.hh"
 #include "results/report/report_data.hh"
 #include "tools/client/client.hh"
 #include "tools/client/host_hold.hh"
@@ -44,11 +43,6 @@ bool is_running(Client client, const std::string& id) {
   return std::any_of(running.begin(), running.end(), [&](const Status& status) { return status.run == id; });
 }
 
-// Offline, the check against the exact model is the whole answer.
-ScenarioBundle bundle_to_run(const PlannedRun& run, bool offline) {
-  return offline && !run.has_exact_background ? with_exact_background(run.bundle()) : run.bundle();
-}
-
 // A noted id is only a name, which release 0.3.0 could give to two runs.
 bool is_run_of(Client& client, const StoredRun& stored, const PlannedRun& planned) {
   const nlohmann::json summary = nlohmann::json::parse(stored.usual().summary);
@@ -60,7 +54,7 @@ bool is_run_of(Client& client, const StoredRun& stored, const PlannedRun& planne
   const bool was_replaced = summary.at("offline") == true && !planned.has_exact_background;
   return release_of(summary) == SKEIN_VERSION &&
          name_of_bundle(bundle) ==
-             (was_replaced ? name_of_bundle(bundle_to_run(planned, true)) : planned.name);
+             (was_replaced ? name_of_bundle(planned.bundle_to_run(true)) : planned.name);
 }
 
 // A run that stopped by itself, because it fell behind, is finished: its verdict says so.
@@ -201,8 +195,9 @@ void Sweep::run(const Jobs& jobs) {
   work_at_all(jobs);
   write_tables();
   print_first_notes(notes_on_runs(figures_, plan_.warnings()));
-  print_first_notes(notes_on_measures(in_common_units(figures_, measures_)));
-  print_first_line_to_add(unsure_numbers(figures_));
+  const std::vector<RunFigures> figures = comparable_figures();
+  print_first_notes(notes_on_measures(figures));
+  print_first_line_to_add(unsure_numbers(figures));
 }
 
 int Sweep::exit_status() const {
@@ -219,7 +214,7 @@ void Sweep::work_at_all(const Jobs& jobs) {
     lines.push_back(
         std::async(std::launch::async, [this, job = lines.size(), means] { work_at(job, means); }));
   };
-  queue_.emplace(to_do_, jobs.first.size());
+  queue_.emplace(to_do_, jobs.first.size(), jobs.regroupings);
   for (const Job& means : jobs.first) begin(means);
   for (size_t ended = 0; ended < lines.size();) {
     if (lines[ended].wait_for(kLookForHosts) == std::future_status::ready) {
@@ -270,8 +265,8 @@ void Sweep::see_through(size_t job, size_t run, const Job& means, const Release&
   std::string started_as;
   RunFigures figures;
   try {
-    const Allocation allocation = means.allocate();
-    count_hosts(job, allocation.state().answering);
+    const Allocation allocation = means.allocate(plan_.runs()[run]);
+    count_hosts(job, allocation.count_answering());
     has_answered = true;
     const Release step_back = [&] {
       release();
@@ -307,17 +302,23 @@ void Sweep::see_through(size_t job, size_t run, const Job& means, const Release&
 RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
                           std::string& started_as) const {
   if (std::optional<RunFigures> recovered = recover(run, allocation)) return std::move(*recovered);
-  if (!wait_while([&] { return allocation.state().is_taken; }, "waiting for hosts that have another run"))
-    return {};
+  if (was_interrupted()) return {};
   const FolderRules rules = watch_.note_start(run);
   const std::string id = new_run_id();
   folder_.note_start(run.name, id);
   std::optional<HostHold> hold;
   if (allocation.group) hold.emplace(HostDirectory(*allocation.group), Hold{.run = id});
-  allocation.run(id, bundle_to_run(run, allocation.options.offline), rules);
+  try {
+    allocation.run(id, run.bundle_to_run(allocation.options.offline), rules);
+  } catch (const WireError&) {  // The run may have started.
+    throw;
+  } catch (const std::exception&) {
+    folder_.forget_start(run.name);
+    throw;
+  }
   started_as = id;
   // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
-  allocation.state();
+  allocation.count_answering();
   Client client = allocation.client();
   StoredRun stored;
   try {
@@ -421,8 +422,12 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   }
 }
 
+std::vector<RunFigures> Sweep::comparable_figures() const {
+  return doubting_lacks(in_common_units(figures_, measures_), plan_.arms(), measures_);
+}
+
 void Sweep::write_tables() {
-  const std::vector<RunFigures> figures = in_common_units(figures_, measures_);
+  const std::vector<RunFigures> figures = comparable_figures();
   const std::vector<RunFigures> compared = without_unsure(figures);
   const std::vector<Arm> arms = arms_of(plan_, compared);
   const std::vector<ComparedSubject> subjects = compare_arms(arms);

@@ -58,6 +58,7 @@ class Sweep {
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
   void record(size_t job, size_t run, RunFigures figures, RunQueue::Failure if_failed);
+  std::vector<RunFigures> comparable_figures() const;
   void write_tables();
 
   const SweepPlan& plan_;

@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kPending = ".pending";
 constexpr const char* kResultNotes = ".skein.files";
-constexpr const char *kAlone = "alone", *kLogs = "logs";
+constexpr const char *kAlone = "alone", *kLogs = "logs", *kCuts = "cuts";
 constexpr const char* kAttemptNotes = ".skein.attempts";
 constexpr const char *kDegradedShelf = "degraded", *kAttemptShelf = "attempts";
 constexpr size_t kLongestId = 128;
@@ -80,6 +80,8 @@ void SweepFolder::note_start(const std::string& name, const std::string& id) con
   write_data_file(path_, fs::path{kPending} / (name + ".id"), id);
 }
 
+void SweepFolder::forget_start(const std::string& name) const { fs::remove(pending(name + ".id")); }
+
 std::optional<std::string> SweepFolder::started_as(const std::string& name) const {
   if (!fs::exists(pending(name + ".id"))) return std::nullopt;
   return read_data_file(path_, fs::path{kPending} / (name + ".id"), kLongestId);
@@ -140,6 +142,16 @@ std::set<std::string> SweepFolder::logs_of(const fs::path& path) try {
   return logs;
 } catch (const std::exception&) {
   return {};
+}
+
+std::string SweepFolder::cuts_of(const fs::path& path) try {
+  return notes_in(path, fs::path{kWatch} / kCuts);
+} catch (const std::exception&) {
+  return {};
+}
+
+void SweepFolder::note_cuts(std::string_view text) const {
+  if (!text.empty()) note_watched(kCuts, text);
 }
 
 void SweepFolder::note_logs(std::set<std::string> logs) const {

@@ -28,6 +28,7 @@ struct SweepTables {
 //   .pending/NAME/          a result that is being written
 //   .skein.watch/ID         a FileList
 //   .skein.watch/logs       the paths of the files that have had the command's own output
+//   .skein.watch/cuts       the notes of SharedCuts
 //   .skein.watch/alone      says that the folder held nothing before the sweep
 //   sweep.csv, sweep-values.csv, sweep-means.csv, sweep-attempts.csv, sweep-checks.csv, sweep.html
 class SweepFolder {
@@ -40,6 +41,7 @@ class SweepFolder {
   static std::set<std::string> written_in(const std::filesystem::path& folder,
                                           std::span<const std::string> names);
   static std::set<std::string> logs_of(const std::filesystem::path& path);
+  static std::string cuts_of(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
   static std::filesystem::path relative_result(const std::string& name) {
@@ -51,6 +53,8 @@ class SweepFolder {
   std::vector<std::string> finished() const;
 
   void note_start(const std::string& name, const std::string& id) const;
+  // For a try that is known not to have started.
+  void forget_start(const std::string& name) const;
   std::optional<std::string> started_as(const std::string& name) const;
   void note_files(const std::string& name, std::string_view text) const;
   // Empty if nothing was noted.
@@ -60,6 +64,7 @@ class SweepFolder {
   std::string attempts_at(const std::string& name) const;
   void note_watched(const std::string& name, std::string_view text) const;
   std::string watched(const std::string& name) const;
+  void note_cuts(std::string_view text) const;
   // Adds to them. For one thread at a time.
   void note_logs(std::set<std::string> logs) const;
 

@@ -12,11 +12,11 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/app_image.hh"
+#include "model/scenario/replayed.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
 #include "tools/sweep/possible_checks.hh"
-#include "tools/sweep/shared_cuts.hh"
 
 namespace skein {
 namespace {
@@ -87,13 +87,19 @@ ScenarioBundle PlannedRun::bundle() const {
   return bundle;
 }
 
+ScenarioBundle PlannedRun::bundle_to_run(bool offline) const {
+  return offline && !has_exact_background ? with_exact_background(bundle()) : bundle();
+}
+
 SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides,
                      std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline,
-                     std::vector<std::string> arms, std::optional<unsigned> hosts)
+                     std::vector<std::string> arms, std::optional<unsigned> hosts,
+                     std::string_view earlier_cuts)
     : origin_(scenario.filename()),
       file_(std::filesystem::absolute(scenario)),
       working_folder_(working_folder_of(scenario)),
-      axes_(std::move(axes)) {
+      axes_(std::move(axes)),
+      cuts_(hosts, earlier_cuts) {
   for (const std::string& set : overrides.sets) origin_ += " --set " + set;
   if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
   for (const auto& [key, value] : overrides.background) origin_ += fmt::format(" --{} {}", key, value);
@@ -109,18 +115,24 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   const std::vector<std::vector<std::string>> choices = combinations(axes_, rounds);
   std::set<Nanos> offsets;  // A seed may draw them.
   std::set<Nanos> epochs;
+  const auto overrides_of = [&](const std::vector<std::string>& values, size_t round) {
+    Overrides own = overrides;
+    if (has_arms) own.arm = values.front();
+    for (size_t axis = has_arms ? 1 : 0; axis < axes_.size(); ++axis)
+      own.varied.push_back(fmt::format("{}={}", axes_[axis].key, values[axis]));
+    if (!seeds.empty()) own.varied.push_back(fmt::format("seed={}", seeds[round]));
+    return own;
+  };
   for (size_t round = 0; round < rounds; ++round) {
-    SharedCuts cuts{hosts};
+    cuts_.begin_seed();
+    for (size_t at = 0; !earlier_cuts.empty() && at < choices.size(); ++at)
+      cuts_.recall(run_name(source.load(overrides_of(choices[at], round)), offline));
     for (const std::vector<std::string>& values : choices) {
-      Overrides own = overrides;
-      if (has_arms) own.arm = values.front();
-      for (size_t axis = has_arms ? 1 : 0; axis < axes_.size(); ++axis)
-        own.varied.push_back(fmt::format("{}={}", axes_[axis].key, values[axis]));
-      if (!seeds.empty()) own.varied.push_back(fmt::format("seed={}", seeds[round]));
+      Overrides own = overrides_of(values, round);
       LoadedScenario loaded = source.load(own);
       if (const Background& background = loaded.scenario.background;
-          background.has_slack() && background.cuts.empty()) {
-        own.background["cuts"] = cuts.value_for(loaded.scenario);
+          !offline && background.has_slack() && background.cuts.empty()) {
+        own.background["cuts"] = cuts_.value_for(loaded.scenario, run_name(loaded, offline));
         loaded = source.load(own);
       }
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
@@ -161,7 +173,11 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
   run.study = study;
   run.has_exact_background = loaded.scenario.background.is_exact();
   std::set<std::string> endpoints;
-  for (const Endpoint& endpoint : loaded.scenario.endpoints) endpoints.insert(endpoint.name);
+  for (const Endpoint& endpoint : loaded.scenario.endpoints) {
+    endpoints.insert({endpoint.name, endpoint.own_name(), kAllPairs});
+    if (!endpoint.host.empty()) run.named_hosts.insert(endpoint.host);
+  }
+  for (const Fleet& fleet : loaded.scenario.fleets) endpoints.insert(fleet.name);
   run.absent_endpoints = &absent_beside_[std::move(endpoints)];
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
   if ((!offline && !loaded.scenario.apps.empty()) || !loaded.scenario.control.command.empty())

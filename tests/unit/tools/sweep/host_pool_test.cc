@@ -37,6 +37,31 @@ TEST(HostPool, HostsThatJoinMakeFurtherGroups) {
   EXPECT_EQ(pool.muster(2, all_but({4})), (Hosts{5, 6}));
 }
 
+TEST(HostPool, AHostThatStartsNothingIsSoonLeftOutAndLaterTriedAgain) {
+  constexpr size_t kHosts = 6;
+  for (size_t wanted = 1; wanted <= kHosts; ++wanted) {
+    for (size_t bad = 0; bad < kHosts; ++bad) {
+      HostPool pool(kHosts, 1, {wanted, std::min(wanted, kHosts - 1)});
+      size_t failures = 0;
+      for (int run = 0; run < 20; ++run) {
+        const bool has_started = std::ranges::count(pool.muster(0, all_but({})), bad) == 0;
+        pool.note_start(0, has_started, {});
+        failures += has_started ? 0 : 1;
+      }
+      EXPECT_LE(failures, kHosts) << wanted << " without " << bad;
+      EXPECT_EQ(pool.muster(0, all_but({}), HostPool::Moment{std::chrono::hours{1}}).size(), wanted);
+    }
+  }
+}
+
+TEST(HostPool, ANamedHostIsNeverLeftOutForADoubt) {
+  HostPool pool(3, 1, {3, 1});
+  for (int failure = 0; failure < 5; ++failure) {
+    EXPECT_TRUE(std::ranges::includes(pool.muster(0, all_but({}), {}, {1, 2}), Hosts{1, 2}));
+    pool.note_start(0, false, {});
+  }
+}
+
 TEST(HostPool, UnderAnyFaultsGroupsAreApartLargeEnoughAndAsManyAsCanBe) {
   constexpr size_t kHosts = 8;
   for (unsigned seed = 0; seed < 200; ++seed) {

@@ -88,6 +88,22 @@ TEST(RunQueue, LostHostsUseUpNoTriesButHaveALimit) {
   EXPECT_TRUE(queue.is_over({}));
 }
 
+TEST(RunQueue, GroupsThatCannotStartCostNoTryWhileThereAreOthers) {
+  RunQueue queue({0}, 1, 8);
+  int tries = 1;
+  for (; queue.take(0, {}) == 0U && queue.fail(0, 0, RunQueue::Failure::kAtStart, {}); ++tries) {
+  }
+  EXPECT_EQ(tries, 8 + RunQueue::kTries);
+}
+
+TEST(RunQueue, HostsThatAreSlowToFailRestLonger) {
+  RunQueue queue({0, 1}, 2);
+  ASSERT_EQ(queue.take(0, {}), 0U);
+  queue.fail(0, 0, RunQueue::Failure::kAtStart, RunQueue::Moment{15s});
+  EXPECT_EQ(queue.take(0, RunQueue::Moment{2min}), std::nullopt);
+  EXPECT_EQ(queue.take(0, RunQueue::Moment{3min}), 1U);
+}
+
 TEST(RunQueue, WhenNothingWorksItDoesNotWait) {
   const Played played = play(10, 2, [](size_t, size_t, Nanos) { return Try::kFails; });
   EXPECT_EQ(played.tries.at(9), RunQueue::kTries);
