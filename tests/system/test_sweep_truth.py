@@ -63,7 +63,16 @@ def test_a_wider_grid_under_slack_keeps_its_runs(skein):
     groups = [{"name": "users", "count": 200, "lat": 45, "lon": 0, "radius": "2000 km"}]
     traffic = [{"from": "users", "to": "users", "rate": "10 Mbit/s"}]
     file = skein.write(scenario(duration="100 ms", endpoints=[], terminals=groups, traffic=traffic))
-    options = "--hosts", 2, "--set", "background.slack=5ms", "--set", "background.lead=100ms", "--out", "study"
+    options = (
+        "--hosts",
+        2,
+        "--set",
+        "background.slack=5ms",
+        "--set",
+        "background.lead=100ms",
+        "--out",
+        "study",
+    )
     skein("sweep", file, *options, "--vary", "terminals.users.lon=100", expect=FINISHED)
     wider = skein("sweep", file, *options, "--vary", "terminals.users.lon=0,100", expect=FINISHED)
     assert "1 of 2 runs to do" in wider.stderr
