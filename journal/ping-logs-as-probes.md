@@ -27,7 +27,9 @@ Only the chosen options were built.
 | Pings in flight | Trust the totals | Ping counts them as lost |
 | | Younger than the longest round trip | Chosen. Ping itself waits by the longest |
 
-**What is still a threshold.** A pause begins 1 s past the 1.75 steps of any other hole. A busy machine, or a full socket in an outage, holds ping up for less.
+**What is still a threshold.** A pause begins 1 s past the 1.75 steps of any other hole. A busy machine, or a full socket in an outage, holds ping up for less. Between two runs, each lost probe stays with its own, and the rest is a pause. A run with no reply has no stamp, and stands for one round of the loop.
+
+**Wrong guess.** The first version treated the gap between two runs as any other, so [lost pings hid a pause](bugs/ping-pause-beside-losses-becomes-an-outage.md).
 
 **What it cannot know.** A run that was interrupted and followed by a sleep has its last pings counted as lost, as ping's totals do. Without headings, the pings that a run lost at its end are not seen.
 

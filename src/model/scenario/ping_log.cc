@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "base/errors.hh"
@@ -36,6 +37,34 @@ double unevenness_s(std::span<const Sample> column) {
   for (size_t at = 1; at < column.size(); ++at)
     sum += std::abs(to_seconds(step_between(column[at - 1], column[at]) - usual));
   return sum;
+}
+
+// What lies between the last reply of one run and the first of a later one.
+struct RunSeam {
+  const NumberedRun *before = nullptr, *after = nullptr;
+  int64_t lost_runs = 0;  // Between those two.
+};
+using RunSeams = std::map<size_t, RunSeam>;  // By the place of that first reply among all.
+
+RunSeams seams_of(std::span<const NumberedRun> runs) {
+  RunSeams seams;
+  RunSeam seam;
+  size_t replies = 0;
+  for (const NumberedRun& run : runs) {
+    if (run.replies.empty()) {
+      ++seam.lost_runs;
+      continue;
+    }
+    if (seam.before != nullptr) seams[replies] = {seam.before, &run, seam.lost_runs};
+    seam = {&run};
+    replies += run.replies.size();
+  }
+  return seams;
+}
+
+Nanos slowest_step(Nanos step) { return overdue_after(step) + kMostOffPace; }
+Nanos outer_step_of(const NumberedRun& run, Nanos step) {
+  return std::clamp(run.outer_step, step, slowest_step(step));
 }
 
 // Numbers the probes on through the runs. One that was younger than the longest round trip when its run had
@@ -125,31 +154,81 @@ Ping typical_ping(std::span<const Ping> pings) {
     }
     if (!delays.empty()) typical.*way = median_of(std::move(delays));
   }
+  typical.flight = Nanos{std::llround(typical.up_ns.value_or(0) + typical.down_ns.value_or(0))};
   return typical;
 }
 
-// A probe stands for about one step. Time that no probe stands for is a pause, in which the link is as it is
-// in the log as a whole.
-void fill_pauses(SentPings& sent, Nanos step) {
+// The time between two replies that the earlier and the probes lost after it stand for, and that of the
+// probes which the later's run lost before it.
+struct ProbedEnds {
+  Nanos tail{0}, head{0};
+  int64_t lost_head = 0;
+};
+
+// The usual time from a run's end to the next one's start.
+Nanos usual_break(std::span<const Ping> pings, const RunSeams& seams, Nanos step) {
+  std::vector<Nanos> breaks;
+  for (const auto& [at, seam] : seams) {
+    if (seam.lost_runs == 0)
+      breaks.push_back(pings[at].time - pings[at - 1].time -
+                       steps_of(numbers_between(pings[at - 1], pings[at]), step));
+  }
+  return breaks.empty() ? Nanos{0} : std::max(median_of(std::move(breaks)), Nanos{0});
+}
+
+// A run with no reply has no stamp. It stands for a round of the loop, in which ping waits 10 s more.
+ProbedEnds ends_at(const RunSeam& seam, int64_t numbers, Nanos step, Nanos between_runs) {
+  constexpr Nanos kWaitForFirstReply = std::chrono::seconds{10};
+  const int64_t lost_head = seam.after->replies.front().number.value() - 1;
+  return {step + steps_of(numbers - lost_head - 1, outer_step_of(*seam.before, step)) +
+              steps_of(seam.lost_runs, between_runs + kWaitForFirstReply),
+          steps_of(lost_head, outer_step_of(*seam.after, step)), lost_head};
+}
+
+// Time that no probe stands for is a pause, in which the link is as it is in the log as a whole.
+void fill_pauses(SentPings& sent, const RunSeams& seams, Nanos step) {
   const std::vector<Ping> pings = std::exchange(sent.answered, {});
   const int64_t probes = pings.back().number.value() + sent.lost_last;
   const double loss = 1 - std::sqrt(static_cast<double>(pings.size()) / static_cast<double>(probes));
-  Ping stand_in = typical_ping(pings);
-  for (size_t at = 0; at < pings.size(); ++at) {
-    if (at > 0 && step_between(pings[at - 1], pings[at]) > overdue_after(step) + kMostOffPace) {
-      const Ping& before = pings[at - 1];
-      stand_in.time = before.time + numbers_between(before, pings[at]) * step;
-      stand_in.line = before.line;
-      stand_in.number = pings[at].number.value() + std::ssize(sent.pauses);
-      sent.answered.push_back(stand_in);
-      sent.pauses.push_back({.start = stand_in.time,
-                             .end = pings[at].time,
+  const Nanos between_runs = usual_break(pings, seams, step);
+  const Ping typical = typical_ping(pings);
+  int64_t stand_ins = 0;
+  const auto add = [&](Ping ping, int64_t number) {
+    ping.number = number + stand_ins;
+    sent.answered.push_back(ping);
+  };
+  const auto stand_in = [&](Nanos time, size_t line, int64_t number) {
+    add({{time, line}, typical.up_ns, typical.down_ns, typical.flight}, number);
+    ++stand_ins;
+  };
+  add(pings.front(), pings.front().number.value());
+  for (size_t at = 1; at < pings.size(); ++at) {
+    const Ping &before = pings[at - 1], &after = pings[at];
+    const int64_t numbers = numbers_between(before, after);
+    const auto seam = seams.find(at);
+    const ProbedEnds ends = seam == seams.end() ? ProbedEnds{steps_of(numbers, step)}
+                                                : ends_at(seam->second, numbers, step, between_runs);
+    const Nanos start = before.time + ends.tail, end = after.time - ends.head;
+    if (seam == seams.end() ? step_between(before, after) > slowest_step(step)
+                            : end - start > step + kMostOffPace) {
+      const int64_t number = after.number.value() - ends.lost_head;
+      stand_in(start, before.line, number);
+      if (ends.lost_head > 0)
+        stand_in(std::max(end - ends.head / ends.lost_head, start + Nanos{1}), before.line, number);
+      const Sample next{after.time, after.line, after.number.value() + stand_ins};
+      sent.pauses.push_back({.start = start,
+                             .end = sent.answered.back().time + step_between(sent.answered.back(), next),
                              .usual_step = step,
                              .line = before.line,
                              .loss_of_pause = loss});
     }
-    sent.answered.emplace_back(pings[at]).number = pings[at].number.value() + std::ssize(sent.pauses);
+    add(after, after.number.value());
   }
+}
+
+// In steps of the log.
+int64_t outer_steps(int64_t lost, const NumberedRun& run, Nanos step) {
+  return (steps_of(lost, outer_step_of(run, step)) + step / 2) / step;
 }
 
 // Without numbers, only their times tell pings apart.
@@ -192,7 +271,9 @@ SentPings as_sent(InputFile& file, std::vector<PingRun> runs, PingTimes times) {
     throw InputError(fmt::format("{}: by its numbers, its lost pings would take over a year", file.name));
   if (clock.tick > Nanos{0}) spread_within_ticks(sent.answered, clock.tick, step);
   put_pings_in_order(file, sent.answered, clock.tick, step);
-  fill_pauses(sent, step);
+  fill_pauses(sent, seams_of(numbered), step);
+  sent.lost_first = outer_steps(sent.lost_first, numbered.front(), step);
+  sent.lost_last = outer_steps(sent.lost_last, numbered.back(), step);
   return sent;
 }
 

@@ -26,12 +26,13 @@ struct PingRun {
   struct Totals {
     int64_t sent = 0, answered = 0;
     size_t line = 0;
+    Nanos length{0};  // From its first ping to its last, if it says.
   };
   std::optional<Totals> totals;
 };
 
 struct SentPings {
-  // Numbered on through all runs, so that a missing number is a lost probe. A stand-in begins each pause.
+  // Numbered on through all runs, so that a missing number is a lost probe. Stand-ins fill the pauses.
   std::vector<Ping> answered;
   // How many probes were lost before and after all of those.
   int64_t lost_first = 0, lost_last = 0;

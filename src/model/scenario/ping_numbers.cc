@@ -102,6 +102,11 @@ class RunNumbering {
     }
     for (Ping& reply : run.replies) reply.number = reply.number.value() - first + 1;
     run.probes = last - first + 1;
+    if (has_heading && totals && !run.replies.empty()) {
+      const Ping &from = run.replies.front(), &to = run.replies.back();
+      if (const int64_t outer = run.probes - 1 - (to.number.value() - from.number.value()); outer > 0)
+        run.outer_step = (totals->length - (clock_.sending_of(to) - clock_.sending_of(from))) / outer;
+    }
     numbered_.push_back(std::move(run));
   }
 

@@ -22,6 +22,8 @@ struct PingClock {
 struct NumberedRun {
   std::vector<Ping> replies;  // One for each number that has any, by number, with the file's times.
   int64_t probes = 0;
+  // The step of those that were lost at its ends, by its totals, or 0. Ping may slow down in an outage.
+  Nanos outer_step{0};
 };
 
 PingClock clock_of(std::span<const PingRun> runs, PingTimes times);

@@ -93,8 +93,11 @@ std::optional<std::vector<PingRun>> read_ping_output(const InputFile& file) {
     } else if (is_below_rule) {
       // 100 packets transmitted, 40 received, 60% packet loss, time 9900ms
       const std::vector<PrintedNumber> counts = numbers_after(text, "");
-      if (counts.size() > 1 && std::max(counts[0].value, counts[1].value) < 1e12)
-        runs.back().totals = {std::llround(counts[0].value), std::llround(counts[1].value), line};
+      if (counts.size() > 1 && std::ranges::max(counts, {}, &PrintedNumber::value).value < 1e12) {
+        runs.back().totals = {
+            std::llround(counts[0].value), std::llround(counts[1].value), line,
+            std::chrono::milliseconds{counts.size() > 3 ? std::llround(counts.back().value) : 0}};
+      }
       runs.emplace_back();
     } else if (has_stamp(text) ? text.find('=') != text.npos : text.find(" icmp_seq=") != text.npos) {
       // A table may quote ping in a column of remarks.

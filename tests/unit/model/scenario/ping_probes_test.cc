@@ -203,6 +203,34 @@ TEST(PingProbes, APauseIsNeitherAnOutageNorItsLastPing) {
   EXPECT_NEAR(std::pow(1 - link.loss.at(RunTime{30s}).value, 2), 0.8, 1e-9);
 }
 
+// 40 pings, 0.2 s apart but for those that are lost at its ends.
+std::string ping_run(double start_s, int lost_first, int lost_last, double lost_step_s = 0.2) {
+  std::string text = kPingHeading;
+  const int answered = 40 - lost_first - lost_last;
+  for (int ping = 0; ping < answered; ++ping)
+    text += reply_line(start_s + lost_first * lost_step_s + ping * 0.2, lost_first + ping + 1);
+  return text + fmt::format("--- h ---\n40 packets transmitted, {} received, 1% packet loss, time {:.0f}ms\n",
+                            answered, 200 * (answered - 1) + 1e3 * lost_step_s * (40 - answered));
+}
+
+// A letter for each second.
+std::string outages_in(const std::string& text) {
+  const Endpoint dish = endpoint_with(kTraced + "trace_holes = 'outage'\ntrace_end = 'repeat'", text);
+  std::string seconds;
+  for (RunTime time{500ms}; time < RunTime{28s}; time += 1s)
+    seconds += is_cut_either_way(dish, time) ? 'x' : '.';
+  return seconds;
+}
+
+TEST(PingProbes, ALostPingStaysWithItsRun) {
+  EXPECT_EQ(outages_in(ping_run(0, 0, 0) + ping_run(20, 20, 0)), "....................xxxx....");
+  EXPECT_EQ(outages_in(ping_run(0, 0, 20) + ping_run(20, 5, 0)), "....xxxx............x.......");
+  EXPECT_EQ(outages_in(ping_run(0, 0, 10, 0.8) + ping_run(20, 0, 0)), "......xxxxxxxx..............");
+  EXPECT_EQ(outages_in(ping_run(0, 10, 0, 0.8) + ping_run(20, 0, 0)), "xxxxxxxx....................");
+  EXPECT_EQ(outages_in(ping_run(0, 0, 0) + ping_run(8, 40, 0) + ping_run(26, 0, 0)),
+            "........xxxxxxxxxxxxxxxxxx..");
+}
+
 TEST(PingProbes, ThoseThatCannotBePlacedAreRefused) {
   const std::string run =
       kPingHeading + reply_line(0, 1) + reply_line(1, 2) + reply_line(2, 3) + reply_line(3, 4);
