@@ -225,7 +225,7 @@ std::string outages_in(const std::string& text) {
 TEST(PingProbes, ALostPingStaysWithItsRun) {
   EXPECT_EQ(outages_in(ping_run(0, 0, 0) + ping_run(20, 20, 0)), "....................xxxx....");
   EXPECT_EQ(outages_in(ping_run(0, 0, 20) + ping_run(20, 5, 0)), "....xxxx............x.......");
-  EXPECT_EQ(outages_in(ping_run(0, 0, 10, 0.8) + ping_run(20, 0, 0)), "......xxxxxxxx..............");
+  EXPECT_EQ(outages_in(ping_run(0, 0, 10, 0.8) + ping_run(20, 0, 0)), ".......xxxxxxx..............");
   EXPECT_EQ(outages_in(ping_run(0, 10, 0, 0.8) + ping_run(20, 0, 0)), "xxxxxxxx....................");
   EXPECT_EQ(outages_in(ping_run(0, 0, 0) + ping_run(8, 40, 0) + ping_run(26, 0, 0)),
             "........xxxxxxxxxxxxxxxxxx..");
