@@ -7,7 +7,7 @@
 
 namespace skein {
 
-// Sets Entry::tie, for entries that come in order of `sent`.
+// Sets Entry::tie, for entries that come in order of `sent`. It counts from 1.
 class Ties {
  public:
   void number(Entry& entry) {
@@ -16,7 +16,7 @@ class Ties {
       of_first_ = 0;
       if (!of_others_.empty()) of_others_ = decltype(of_others_){};
     }
-    entry.tie = (entry.from == first_sender_ ? of_first_ : of_others_[entry.from])++;
+    entry.tie = ++(entry.from == first_sender_ ? of_first_ : of_others_[entry.from]);
   }
 
  private:

@@ -5,9 +5,8 @@ import statistics
 
 import pytest
 from marks import open_bug
-from support.offline import MS, send, stream, world
-from test_devices import datagrams_taken, ends_of_datagrams, finish, on, start
-from test_devices import send as send_datagrams
+from support.offline import world
+from test_devices import datagrams_taken, ends_of_datagrams, on, send, start
 
 
 def python(program):
@@ -21,26 +20,8 @@ def test_what_stateless_nat_leads_to_a_device_that_is_down_is_lost(skein):
         add rule ip own raw udp dport 7000 ip daddr set 10.16.0.2"""
     on(skein, "a", "nft", rules)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")
-    send_datagrams(skein, "v", (7, 7000), ["10.0.0.1"], 1)
+    send(skein, "v", (7, 7000), ["10.0.0.1"], 1)
     assert ends_of_datagrams(skein, run) == ["eth0_down"]
-
-
-@open_bug("split-by-packet-depends-on-neighbours")
-def test_a_packets_path_does_not_depend_on_other_endpoints_packets(skein):
-    (skein.folder / "hops.csv").write_text(
-        "time_s,node,destination,next,share\n0,r/0/1,r/0/3,r/0/2,3\n0,r/0/1,r/0/3,drop,1\n"
-    )
-    settings = world(
-        shells=[{"name": "r", "altitude": "1000 km", "inclination": 0, "planes": 1, "per_plane": 24}],
-        endpoints=[{"name": name, "lat": 0, "lon": lon} for name, lon in zip("abcd", (0, 45, 120, 150))],
-        routing={"next_hops": "hops.csv", "split": "packet"},
-    )
-
-    def fates(others):
-        rows = send(skein, settings, [*others, *stream("a", "b", 10 * MS, 1000 * MS, start=MS)]).packets
-        return [row["fate"] for row in rows if row["from"] == "a"]
-
-    assert fates([]) == fates([(0, "c", "d")])
 
 
 STREAM = """
@@ -86,14 +67,24 @@ def test_a_tagged_frame_has_one_row(skein):
 @open_bug("tcp-is-reordered-on-its-way-in", is_steady=False)
 @pytest.mark.busy
 def test_small_writes_arrive_in_order(skein):
+    users = [f"user{number}" for number in range(4)]
+    endpoints = [{"name": name, "lat": 47, "lon": 7, "queue": "5 s"} for name in users]
+    endpoints += [{"name": f"for-{name}", "gateway": "g"} for name in users]
     server = "echo 4096 >/proc/sys/net/ipv4/tcp_notsent_lowat; iperf3 -s"
-    run = start(skein, {"a": {"queue": "5 s"}}, [{"on": "v", "command": server}], hosts=1)
-    on(skein, "a", "sh", "-c", "until iperf3 -c v -R -t 4 -P 4 -C bbr -l 4000; do sleep 0.1; done")
-    counts = on(skein, "a", "nstat", "-asz", "TcpExtTCPOFOQueue").split()
-    finish(skein, run)
-    assert counts[2] == "0"
+    client = "iperf3 -c for-{} -R -t 8 -C bbr -l 4000 >/dev/null; nstat -asz TcpExtTCPOFOQueue"
+    apps = [{"on": f"for-{name}", "command": server} for name in users]
+    apps += [{"on": name, "name": name, "start": "1 s", "command": client.format(name)} for name in users]
+    result = skein.run(world(duration="11 s", record={}, endpoints=endpoints, apps=apps), expect=None)
+    assert [result.app_output(name).split()[2:3] for name in users] == [["0"]] * 4
 
 
+READER = """
+import socket
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.bind(("", 7000))
+while True:
+    own.recv(2000)
+"""
 PAIRS = """
 import socket, time
 own = socket.socket(type=socket.SOCK_DGRAM)
@@ -106,8 +97,11 @@ for _ in range(100):
 
 @open_bug("packet-pairs-arrive-too-close", is_steady=False)
 def test_a_pair_keeps_its_spacing(skein):
-    run = start(skein, {"a": {"down_rate": "100 Mbit/s"}}, hosts=1)
-    on(skein, "v", "sh", "-c", python(PAIRS))
-    rows = [row for row in finish(skein, run).packets if row["dst_port"] == 7000]
+    apps = [
+        {"on": "a", "command": python(READER)},
+        {"on": "v", "start": "0.5 s", "command": python(PAIRS)},
+    ]
+    result = skein.run(world({"down_rate": "100 Mbit/s"}, duration="3 s", apps=apps), expect=None)
+    rows = [row for row in result.packets if row["dst_port"] == 7000]
     gaps = [two["released_ns"] - one["released_ns"] for one, two in zip(rows[::2], rows[1::2])]
     assert statistics.median(gaps) == pytest.approx(114_240, rel=0.1)

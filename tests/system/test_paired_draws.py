@@ -100,3 +100,21 @@ def test_packets_of_one_instant_do_not_share_a_draw(skein, cause, ends):
         assert sum(lost) == pytest.approx(300, abs=60)
         assert sum(one and other for one, other in zip(lost, lost[1:])) == pytest.approx(90, abs=40)
     assert skein("replay", "last", "--json").json()["identical"]
+
+
+def test_a_packets_path_does_not_depend_on_other_endpoints_packets(skein):
+    (skein.folder / "hops.csv").write_text(
+        "time_s,node,destination,next,share\n0,r/0/1,r/0/3,r/0/2,3\n0,r/0/1,r/0/3,drop,1\n"
+    )
+    settings = world(
+        shells=[{"name": "r", "altitude": "1000 km", "inclination": 0, "planes": 1, "per_plane": 24}],
+        endpoints=[{"name": name, "lat": 0, "lon": lon} for name, lon in zip("abcd", (0, 45, 120, 150))],
+        routing={"next_hops": "hops.csv", "split": "packet"},
+    )
+
+    def fates(others):
+        rows = send(skein, settings, [*others, *stream("a", "b", 10 * MS, 1000 * MS, start=MS)]).packets
+        return [row["fate"] for row in rows if row["from"] == "a"]
+
+    alone = fates([])
+    assert len(set(alone)) == 2 and alone == fates([(0, "c", "d")])

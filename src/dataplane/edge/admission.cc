@@ -1,6 +1,7 @@
 #include "dataplane/edge/admission.hh"
 
 #include "base/prefetch.hh"
+#include "base/random.hh"
 #include "dataplane/access/packet_entry.hh"
 #include "model/topology/fleets.hh"
 
@@ -45,7 +46,8 @@ RealHandle Admission::admit_answer(const RealPacket& expired, RunTime answered) 
   Entry entry = describe_entry(network_, expired.node, bytes, bytes.size(), answered);
   if (is_fleet(entry.to)) entry.to = expired.entry.from;
   // Any thread may answer for a router, so its messages cannot be counted in order.
-  entry.tie = static_cast<uint32_t>(index_of(expired.entry.id));
+  const Entry& probe = expired.entry;
+  entry.tie = static_cast<uint32_t>(key_of(network_.draw_key(probe.to), to_ns(probe.sent), probe.tie)) | 1;
   RealHandle answer = admit(entry, bytes);
   if (!answer) return nullptr;
   answer->node = expired.node;

@@ -11,8 +11,10 @@ namespace skein {
 [[gnu::noinline]] inline SplitKey split_key_of(const Connections& connections, const Entry& entry) {
   const uint32_t ports = entry.fragment ? 0 : uint32_t{entry.src_port} << 16 | entry.dst_port;
   const Network& network = connections.network();
-  return {key_of(network.draw_key(entry.from), network.draw_key(entry.to), entry.protocol, ports),
-          index_of(entry.id), connections.keeps_to_path(entry.from, entry.to)};
+  // Results before part format 10 drew by the id, which counts other endpoints' packets too.
+  const uint64_t packet = entry.tie == 0 ? index_of(entry.id) : key_of(entry.tie, to_ns(entry.sent));
+  return {key_of(network.draw_key(entry.from), network.draw_key(entry.to), entry.protocol, ports), packet,
+          connections.keeps_to_path(entry.from, entry.to)};
 }
 
 // A synthetic flow is drawn by whoever runs its first link. So one that starts at a gateway leaves it whole.

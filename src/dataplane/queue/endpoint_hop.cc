@@ -24,7 +24,7 @@ bool has_traced_delay(const Network& network, const RealPacket& packet) {
 
 uint64_t EndpointHop::key_for(const Entry& entry) {
   const uint64_t key = key_of(network_.draw_key(entry.from), network_.draw_key(entry.to), to_ns(entry.sent));
-  const uint64_t own = key_of(key, entry.tie);
+  const uint64_t own = key_of(key, std::max(entry.tie, 1U) - 1);
   repeats_ = std::exchange(last_key_, own) == own ? repeats_ + 1 : 0;
   return repeats_ == 0 ? own : key_of(key, repeats_);
 }
