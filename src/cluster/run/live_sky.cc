@@ -86,7 +86,7 @@ uint32_t LiveSky::spare_time() const {
 
 // The others can be no more than a lookahead ahead of the hindmost.
 void LiveSky::note_loss(HostId peer) {
-  lost_ |= only(peer);
+  expect_loss(only(peer));
   RunTime& heard = heard_until_[index_of(peer)];
   heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
   note_pace();

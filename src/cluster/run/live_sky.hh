@@ -49,6 +49,8 @@ class LiveSky final : public ChangeTarget {
   // Call it before the engine stops waiting for that peer.
   void note_loss(HostId peer);
   // Call it often.
+  // Until these are down, no hold leaves long for building.
+  void expect_loss(HostSet hosts) { lost_ |= hosts; }
   HostSet taken_down() const { return taken_down_; }
   void note_pace();
   // No packet takes longer over one hop, under the scenario and the changes so far.

@@ -63,6 +63,7 @@ class LocalWork final : public RunWork {
   void record(const Stop& stop) override;
   void record(const News::Loss& loss) override;
   void lose(HostId peer) override;
+  void expect_loss(HostSet hosts) override { sky_->expect_loss(hosts); }
   ChangeTarget& sky() override { return *sky_; }
   std::optional<MoveRequest> better_placement(std::span<const Progress> hosts) override;
 

@@ -60,6 +60,12 @@ void RunLife::hear(HostId from, const Progress& progress) {
   peer_waits_ |= progress.waits;
 }
 
+// This host may have to join a decision before it has noticed the loss that it is about.
+void RunLife::hear(HostId from, const Round& round) {
+  for (const Proposal& proposal : round.proposals) work_.expect_loss(proposal.cut_off);
+  changes_.hear(from, round);
+}
+
 void RunLife::step(Nanos now) {
   if (state_ >= RunState::kRunning && state_ <= RunState::kDrained) note_stalls();
   now_ = std::max(now_, now - stalled_);

@@ -63,7 +63,7 @@ class RunLife {
   void hear(HostId /*from*/, const AgreedStart& start) { start_ = start; }
   void hear(HostId from, const EpochDigest& digest) { digests_.add(from, digest); }
   void hear(HostId /*from*/, const Stop& stop) { stops_.push_back(stop); }
-  void hear(HostId from, const Round& round) { changes_.hear(from, round); }
+  void hear(HostId from, const Round& round);
   void hear(HostId from, const Confirmation& confirmation) { changes_.hear(from, confirmation); }
   void hear(HostId from, const LoadReport& report) { work_.take_loads(from, report); }
   void wait_for_start();

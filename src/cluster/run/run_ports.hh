@@ -72,6 +72,8 @@ class RunWork {
   virtual void record(const News::Loss& loss) = 0;
   // Packets for that host are dropped from now on.
   virtual void lose(HostId peer) = 0;
+  // Another host has lost these.
+  virtual void expect_loss(HostSet /*hosts*/) {}
   virtual ChangeTarget& sky() = 0;
   // Given every host's latest Progress, at each step of one host. Returns at once.
   virtual std::optional<MoveRequest> better_placement(std::span<const Progress> hosts) = 0;
