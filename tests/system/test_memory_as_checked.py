@@ -62,7 +62,11 @@ def test_reading_a_long_list_of_places_is_foreseen(skein, write):
 
 def test_many_events_are_foreseen(skein):
     events = [
-        {"at": f"{at // 400 * 100} ms", "node": f"s/{at % 20}/{at // 20 % 20}", "rate": f"{1 + at % 7} Gbit/s"}
+        {
+            "at": f"{at // 400 * 100} ms",
+            "node": f"s/{at % 20}/{at // 20 % 20}",
+            "rate": f"{1 + at % 7} Gbit/s",
+        }
         for at in range(40_000)
     ]
     assert_foreseen(skein, scenario(duration="100 ms", shells=SMALL_SKY, endpoints=[], events=events))
