@@ -33,4 +33,4 @@ It also counts at most 250,000 packets a second for a host. That is below the le
 | Of about 125 lost packets, those that directly followed another | 0 to 5, where 2.5 are expected |
 | The wait at a queue of 20 ms: UDP, CUBIC, BBR | 20.6 ms; 11.5 to 16.4; 4.0 to 7.1 |
 
-It does not assert BBR's queue. That follows the machine's own jitter: with no neighbours it was 8 ms in a `valid` run on a busy guest, and is 3 on a quiet one. So the fix of that queue has not been seen on quiet cores.
+It does not assert BBR's queue. That follows the machine's own jitter: with no neighbours it was 8 ms in a `valid` run on a busy guest, and is 3 on a quiet one. Beside five other downloads on four cores it [is still long](bugs/other-downloads-fill-bbrs-queue.md).

@@ -6,10 +6,9 @@
 
 **Cause.** A busy share of the edge sent only on ticks of 125 or 250 µs, to every endpoint. That bunched the slow flow's packets. BBR keeps the greatest rate that it has measured, so it then sent faster than its link.
 
-**Fix.** The tick is gone. Each packet is sent at its own time.
-
-**What remains.** BBR answers any jitter of that size in the same way, and a machine with other work has such jitter. The verdict counts only errors of over 1 ms.
+**Fix.** None yet that ends it. The tick is gone, and each packet is sent at its own time. But on four cores the flow still waited 10.2 to 11.5 ms beside the others, once in a `valid` run, and 3.2 to 4.0 ms without them.
+Beside them 3 to 6% of its packets were released over 100 µs late, and without them 0 to 1%. Threads and cores that the flows share are the likely cause. The verdict counts only errors of over 1 ms. It was not tried on a larger, idle machine.
 
 **Cost.** See [a flow and its neighbours](../a-flow-and-its-neighbours.md).
 
-**Tests.** `BurstTest` in `tests/unit/dataplane/edge/edge_test.cc`, and `tests/system/test_neighbours.py`.
+**Tests.** `tests/open_bugs/test_edge.py` shows what remains. `BurstTest` in `tests/unit/dataplane/edge/edge_test.cc` covers the tick.

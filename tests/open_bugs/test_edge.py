@@ -5,8 +5,9 @@ import statistics
 
 import pytest
 from marks import open_bug
-from support.offline import world
+from support.offline import MS, world
 from test_devices import datagrams_taken, ends_of_datagrams, on, send, start
+from test_neighbours import BUSY, IDLE, downloads
 
 
 def python(program):
@@ -105,3 +106,15 @@ def test_a_pair_keeps_its_spacing(skein):
     rows = [row for row in result.packets if row["dst_port"] == 7000]
     gaps = [two["released_ns"] - one["released_ns"] for one, two in zip(rows[::2], rows[1::2])]
     assert statistics.median(gaps) == pytest.approx(114_240, rel=0.1)
+
+
+@open_bug("other-downloads-fill-bbrs-queue", is_steady=False)
+@pytest.mark.busy
+def test_bbrs_queue_does_not_depend_on_its_neighbours(skein):
+    def wait(others):
+        result = skein.run(downloads({"bbr": ({"down_rate": "40 Mbit/s"}, "-C bbr"), **others}), expect=None)
+        rows = [row for row in result.packets if row["to"] == "bbr" and row["sent_ns"] > 2500 * MS]
+        assert rows
+        return statistics.mean(row["wait_ns"] for row in rows)
+
+    assert wait(BUSY) < wait(IDLE) + 2 * MS
