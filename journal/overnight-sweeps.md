@@ -53,7 +53,7 @@ Two local hosts held 600 MB each, in the page cache. The builds took turns three
 
 The floor is the store's size over the disk's speed, once for each start. What is over 600 MB is the object that was being read when `up` asked, which begins again.
 
-**The price.** If a run takes a host before it has finished, `up` waits for that run's end, and says so. And one thing stays weaker than in 0.5.1: rot on a host that has stayed up waits for the day's pass or a `fetch`, where `up` found it by reading everything. Bringing the cluster down and up still does that.
+**The price,** which [was later found too high](bugs/up-exits-0-over-older-damage.md). If a run takes a host before it has finished, `up` waits for that run's end, and says so. And one thing stays weaker than in 0.5.1: rot on a host that has stayed up waits for the day's pass or a `fetch`, where `up` found it by reading everything. Bringing the cluster down and up still does that.
 
 ### Sending once
 

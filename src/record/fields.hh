@@ -94,7 +94,7 @@ inline auto fields(AppExit& r) {
   return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started, r.start_late, r.cause);
 }
 inline auto fields(Doubt& r) { return std::tie(r.reason); }
-inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder); }
+inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder, r.digests); }
 inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_rss_bytes, r.clock_error); }
 inline auto fields(Platform& r) {
   return std::tie(r.kernel, r.congestion_controls, r.stand_in_control, r.forces_blocking);

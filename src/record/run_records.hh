@@ -123,6 +123,8 @@ struct AppExit {
 struct NotStored {
   std::string cause;
   std::string folder;
+  // Of the objects that those files would have made. None if they could not be read.
+  std::vector<uint64_t> digests;
 };
 
 // Something that an endpoint's programs did has made the result unsure.

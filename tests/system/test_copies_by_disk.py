@@ -96,8 +96,8 @@ def test_a_runs_only_host_keeps_its_mirrors_through_a_long_stall(skein, local_cl
 @pytest.mark.parametrize(
     "mounts, disks",
     [
-        (["tmpfs", "tmpfs", "tmpfs"], 3),
-        (["tmpfs", "tmpfs", "overlay"], 2),
+        (["tmpfs", "tmpfs", "tmpfs"], 1),
+        (["tmpfs", "tmpfs", "overlay"], 1),
         (["overlay", "overlay", "tmpfs"], 1),
     ],
 )

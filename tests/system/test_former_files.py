@@ -147,3 +147,35 @@ def test_a_dropped_host_does_not_remove_a_run_that_was_restored_onto_new_disks(s
     if then_up:
         assert "h2 is no longer in the cluster file" in skein("cluster", "up", file).stderr
     skein("fetch", run, "--out", "fetched", "--cluster", file)
+
+
+def test_commands_wait_for_hosts_that_restart_themselves(skein):
+    estate = Estate(skein)
+    names = ["h0", "h1", "h2"]
+    file = estate.file(*names)
+    skein("cluster", "up", file)
+    for restarts in range(1, 5):
+        client, _ = estate.start_run(file)
+        names.append(names.pop(0))
+        estate.file(*names).rename(file)
+        skein("cluster", "up", file)
+        skein.start("stop", "--cluster", file)
+        while any(
+            (skein.folder / f"{name}.log").read_text().count("listening") <= restarts for name in names
+        ):
+            skein("cluster", "up", file)
+        client.result()
+
+
+@pytest.mark.parametrize(
+    "machines", [("h3", "h0", "h1", "h2"), ("h2-new", "h0", "h1")], ids=["added", "namesake"]
+)
+def test_a_step_back_to_a_former_file_does_not_rule_out_a_host_that_stalls(skein, machines):
+    estate = Estate(skein)
+    present = estate.file(*machines)
+    new, *_ = estate.start(present, machines[0][:2], "h0", "h1")
+    client, _ = estate.start_run(present)
+    new.signal(signal.SIGSTOP)
+    estate.start(estate.file("h0", "h1", "h2"), "h2")
+    new.signal(signal.SIGCONT)
+    estate.require_whole_result(client, present)

@@ -168,3 +168,15 @@ def test_up_mends_a_copy_during_a_run(skein, machines):
     skein("cluster", "up", lab.file)
     assert copy.read_bytes() == sound
     assert client.status is None
+
+
+def test_up_restores_missing_copies_during_a_run(skein, local_cluster):
+    cluster = local_cluster(3)
+    save_a_video(skein, cluster, 100_000)
+    copies = [largest_output(cluster.folder / name) for name in ("h0", "h1")]
+    client = skein.start_run(scenario(duration="600 s", host_timeout="30 s"), *cluster.options)
+    skein.wait_for_run_time(client, 0.1, *cluster.options)
+    for copy in copies:
+        copy.unlink()
+    cluster.up()
+    assert all(copy.exists() for copy in copies) and client.status is None

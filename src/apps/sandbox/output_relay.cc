@@ -13,6 +13,7 @@
 #include <list>
 #include <span>
 
+#include "base/log_gap.hh"
 #include "base/process.hh"
 
 namespace skein {
@@ -23,7 +24,6 @@ constexpr std::chrono::milliseconds kInterval{100};
 // Of one stream. A full disk must not make a command wait, which would change what it sends.
 constexpr size_t kMostUnwritten = size_t{16} << 20;
 // A host that dies never reports a gap, so the file itself shows it.
-constexpr std::string_view kGapMark = "\nskein: output is missing here, because the disk refused it\n";
 
 size_t bytes_in(const FileDescriptor& pipe) {
   int waiting = 0;
@@ -161,7 +161,7 @@ void Copier::copy(Stream& stream) {
     stream.unwritten.append(bytes, 0, static_cast<size_t>(count));
   } else {
     stream.has_gap = true;
-    if (!stream.unwritten.ends_with(kGapMark)) stream.unwritten += kGapMark;
+    if (!stream.unwritten.ends_with(kLogGapMark)) stream.unwritten += kLogGapMark;
   }
   if (!write_out(stream)) refused_.insert(&stream);
 }

@@ -232,6 +232,18 @@ bool AppFolder::keep(Replicator* replicator, uint64_t spare, const std::vector<F
   return replicator == nullptr || replicator->save({key}, spare).copies > 1;
 }
 
+// A restart forgets the logs' ends, which the part has too.
+std::vector<uint64_t> AppFolder::digests(const std::vector<FilePiece>& log_ends) const try {
+  const auto digest_with = [&](std::span<const FilePiece> ends) {
+    return describe_content({run_, app_files_name(host_)}, content_of(host_, path(), ends)).digest;
+  };
+  if (!fs::exists(path())) return {};
+  if (log_ends.empty()) return {digest_with({})};
+  return {digest_with({}), digest_with(log_ends)};
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator, LogEnds* waiting) {
   std::vector<std::string> troubles;
   const auto attempt = [&](const fs::path& folder, const auto& step) {

@@ -31,6 +31,8 @@ class AppFolder {
   // they stay. Either way it frees the disk space that was set aside. Returns false if only one host of a
   // cluster has them. The ends of logs that the disk refused go with the files, or wait for their rescue.
   bool keep(Replicator* replicator, uint64_t spare, const std::vector<FilePiece>& log_ends);
+  // If that has thrown: what the files' rescue must find for them to be whole. See NotStored.
+  std::vector<uint64_t> digests(const std::vector<FilePiece>& log_ends) const;
 
  private:
   Store& store_;

@@ -35,7 +35,7 @@ SaveReport safety_of(const RunView& view, const std::vector<PartPrefix>& objects
     const Holding* const holding = view.find(object);
     if (holding == nullptr) return {};
     report.copies = std::min(report.copies, static_cast<unsigned>(holding->holders.size()));
-    report.disks = std::min(report.disks, sites.disks(holding->holders));
+    report.disks = std::min(report.disks, sites.lasting_disks(holding->holders));
     report.saved = report.saved && !sites.are_huddled(holding->holders);
   }
   report.saved = report.saved && is_saved(report.copies, hosts - view.unreachable.size(), hosts);

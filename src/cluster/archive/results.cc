@@ -162,7 +162,7 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
                         .with_files = hosts_with_files(revision),
                         .saved_summary = revision.summary,
                         .with_output = hosts_with_output(revision),
-                        .with_rescued_files = hosts_with_rescued_files(revision)};
+                        .rescued_files = digests_of_rescued_files(revision)};
   // Whether a proof holds for a packet depends on all of the run.
   const std::optional<PacketId> packet =
       std::ranges::count(revision.parts, kProofObject, &PartPrefix::name) == 0 ? selection.only_packet()

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -139,10 +140,15 @@ Revision decode_revision(std::string_view text) {
 
 HostSet hosts_with_files(const Revision& revision) { return hosts_with(kAppFilesPrefix, revision); }
 
-HostSet hosts_with_rescued_files(const Revision& revision) {
-  Revision rescued{.parts = revision.parts};
-  std::erase_if(rescued.parts, [](const PartPrefix& part) { return original_of(part.name) == part.name; });
-  return hosts_with_files(rescued);
+std::map<HostId, uint64_t> digests_of_rescued_files(const Revision& revision) {
+  std::map<HostId, uint64_t> digests;
+  for (const PartPrefix& part : revision.parts) {
+    const size_t digits = original_of(part.name).size() + 1;
+    if (!is_app_files_name(part.name) || digits > part.name.size()) continue;
+    for (const HostId host : hosts_in(hosts_with_files({.parts = {part}})))
+      std::from_chars(part.name.data() + digits, part.name.data() + part.name.size(), digests[host], 16);
+  }
+  return digests;
 }
 
 HostSet hosts_with_output(const Revision& revision) { return hosts_with(kOutputPrefix, revision); }

@@ -53,7 +53,7 @@ std::string encode_revision(const Revision& revision);
 Revision decode_revision(std::string_view text);
 
 HostSet hosts_with_files(const Revision& revision);
-HostSet hosts_with_rescued_files(const Revision& revision);
+std::map<HostId, uint64_t> digests_of_rescued_files(const Revision& revision);
 HostSet hosts_with_output(const Revision& revision);
 bool is_incomplete(const Revision& revision);
 // Whether `revision` has all of each host's records and files that `other` has.

@@ -53,7 +53,9 @@ Host::Host(HostOptions options)
       disk_watch_(
           store_.folder(), [this] { return callers_ > 0; },
           [this](bool is_stalled) { hear_of_disk(is_stalled); }),
-      listener_(credentials_, spec_, [this](Caller& caller) { serve(caller); }) {
+      listener_(
+          credentials_, spec_, [this](Caller& caller) { serve(caller); },
+          options.socket ? std::move(*options.socket) : FileDescriptor{}) {
   store_.set_sound_files(std::move(options.sound_files));
   spare_pages().start_keeping();
 }
@@ -102,16 +104,30 @@ void Host::do_round() {
 
 std::optional<HostOptions> Host::successor() {
   const std::lock_guard lock(mutex_);
-  if (!next_cluster_ || !reserved_for_.empty() || is_rehearsing_) return std::nullopt;
+  if (!next_cluster_ || !reserved_for_.empty() || is_rehearsing_ || restart_put_off_ > 0) return std::nullopt;
   // The client of a run that has yet to start may be waiting for this very restart.
   for (const Hold& hold : holds_) {
     if (hold.run.empty() || replicator_->attendance().has_attended(hold.run)) return std::nullopt;
   }
+  is_restarting_ = true;
+  const HostSpec& next = (*next_cluster_)[next_cluster_->find(spec_.name)];
+  const bool stays = next.is_at(spec_) && next.listen == spec_.listen;
   return HostOptions{.cluster = *next_cluster_,
                      .name = spec_.name,
                      .is_by_cluster_up = is_by_cluster_up_,
                      .arrival = replicator_->attendance().arrival(),
-                     .sound_files = store_.sound_files()};
+                     .sound_files = store_.sound_files(),
+                     .socket = stays ? std::make_shared<FileDescriptor>(listener_.keep_socket()) : nullptr};
+}
+
+std::shared_ptr<void> Host::put_off_restart() {
+  const std::lock_guard lock(mutex_);
+  if (is_restarting_) return nullptr;
+  ++restart_put_off_;
+  return {this, [this](void* /*self*/) {
+            const std::lock_guard again(mutex_);
+            --restart_put_off_;
+          }};
 }
 
 // An offer reads all of the files, even if no host has room, so offers take only a small share of the time.
@@ -176,9 +192,11 @@ void Host::serve(Caller& caller) {
   const std::shared_ptr<void> gone(nullptr, [this](void* /*nothing*/) { --callers_; });
   switch (caller.greeting().service) {
     case Service::kControl: {
+      std::shared_ptr<void> stay = put_off_restart();
+      if (!stay) return;  // The caller dials again.
       const std::vector<Heed> heeds = post_lookouts(credentials_, cluster_, caller.greeting().silent);
       ControlChannel client(caller.accept());
-      return serve_client(client);
+      return serve_client(client, std::move(stay));
     }
     case Service::kStore:
     case Service::kMirror:
@@ -197,7 +215,7 @@ void Host::serve(Caller& caller) {
   }
 }
 
-void Host::serve_client(ControlChannel& client) {
+void Host::serve_client(ControlChannel& client, std::shared_ptr<void> stay) {
   const auto dispatch = [&](const auto& request) {
     if constexpr (requires { answer(client, request); }) {
       answer(client, request);
@@ -206,8 +224,12 @@ void Host::serve_client(ControlChannel& client) {
     }
   };
   try {
-    while (true) {
-      const ControlMessage request = client.receive(kNoHurry);
+    // A restart waits for the answer to a call's first request, unless that is slow to come or is a lasting
+    // one.
+    for (std::optional<ControlMessage> first = client.try_receive(kHostSilence);; first.reset()) {
+      if (!first) stay.reset();
+      const ControlMessage request = first ? std::move(*first) : client.receive(kNoHurry);
+      if (std::holds_alternative<Hold>(request) || std::holds_alternative<AskExec>(request)) stay.reset();
       try {
         if (client.peer() != kClientName && !is_open_to_hosts(request))
           throw std::runtime_error(

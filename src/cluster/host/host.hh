@@ -24,7 +24,8 @@ struct HostOptions {
   std::filesystem::path shared_store;
   bool is_by_cluster_up = false;
   Arrival arrival;
-  SoundFiles sound_files;  // What the Host before it in this process knew.
+  SoundFiles sound_files;                  // What the Host before it in this process knew.
+  std::shared_ptr<FileDescriptor> socket;  // And where it listened, if this one is to listen there too.
 };
 
 // A host's process: it answers clients and peers, keeps its store, and takes part in one run at a time.
@@ -51,7 +52,9 @@ class Host {
 
  private:
   void serve(Caller& caller);
-  void serve_client(ControlChannel& client);
+  void serve_client(ControlChannel& client, std::shared_ptr<void> stay);
+  // The host does not restart while the answer is kept. It is null if that is too late.
+  std::shared_ptr<void> put_off_restart();
   void hear_of_disk(bool is_stalled);
   void answer(ControlChannel& client, const AskSetup& request);
 
@@ -120,6 +123,8 @@ class Host {
   std::list<Hold> holds_;
   std::optional<Cluster> next_cluster_;  // See AskRestart.
   HostRun* run_ = nullptr;               // Valid while `mutex_` is held.
+  int restart_put_off_ = 0;
+  bool is_restarting_ = false;
   bool is_rehearsing_ = false;
   Rehearsal* rehearsal_ = nullptr;  // Likewise.
 

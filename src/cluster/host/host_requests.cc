@@ -218,15 +218,12 @@ void Host::answer(ControlChannel& client, const AskRepair& request) {
                                     WorkWatch::report({.percent = percent});
                                   });
   }
-  if (!reserved_run().empty()) {
-    if (request.is_handed_over) replicator_->end_arrival();
-    return client.send(Done{replicator_->replace_damaged()});
-  }
-  const std::vector<std::string> unsaved =
-      rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
+  const bool is_in_run = !reserved_run().empty();
+  std::vector<std::string> unsaved;
+  if (!is_in_run) unsaved = rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
   if (request.is_handed_over) replicator_->end_arrival();
-  RepairReport report = repair(true, true);
-  if (report.met_run) return client.send(Done{replicator_->replace_damaged()});
+  RepairReport report = is_in_run ? RepairReport{.met_run = true} : repair(true, true);
+  if (report.met_run && request.checks) report = replicator_->repair(true, /*goes_on_in_run=*/true);
   if (request.is_alone) report.unreachable.clear();
   std::vector<std::string> trouble = trouble_in(std::move(report));
   // They may be what takes the room.

@@ -158,7 +158,7 @@ struct ChangeMade {
   RunTime at{};
   int64_t at_unix_ns = 0;
 };
-// The host restores its copies, or in a run only those that are damaged. Answer: Done, with the trouble. Any
+// The host restores its copies, in a run only if it `checks` them. Answer: Done, with the trouble. Any
 // number of WorkDone may come first.
 struct AskRepair {
   bool is_handed_over = false;  // See Arrival.

@@ -80,7 +80,7 @@ void OwnPart::save_app_files(const std::vector<FilePiece>& log_ends) {
     if (apps_->keep(archive_.replicator(), room_for_result(hosts_, part_bytes_), log_ends))
       return peers_.mirror_feed().dismiss_output();
   } catch (const std::exception& error) {
-    append_durably(NotStored{error.what(), apps_->path()});
+    append_durably(NotStored{error.what(), apps_->path(), apps_->digests(log_ends)});
     are_stored = false;
   }
   // The records may find room where the files did not. From here on a slow mirror is waited for.

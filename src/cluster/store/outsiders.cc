@@ -45,8 +45,11 @@ std::shared_ptr<void> Outsiders::heed_operators_file(const std::string& run, con
           }};
 }
 
-bool Outsiders::is_ruled_out(const std::string& name, const ObjectKey& start) {
-  if (file_since_ > number_after(kStartPrefix, start.name)) return true;
+bool Outsiders::is_ruled_out(const std::string& place, const ObjectKey& start) {
+  // A file that is new to this store may yet be an old one.
+  if (file_since_ > number_after(kStartPrefix, start.name) && !peers_.network().is_in_a_peers_file(place))
+    return true;
+  const std::string name = name_in(place);
   const std::lock_guard lock(mutex_);
   const auto named = operators_names_.find(start.run);
   return named != operators_names_.end() &&
@@ -84,7 +87,7 @@ void Outsiders::add_to(Catalog& catalog, const ObjectKey& start, const Roll& pla
   if (is_running) catalog.running.insert(start.run);
   for (const std::string& place : outside) {
     const std::string name = name_in(place);
-    if (is_ruled_out(name, start) || std::ranges::count(catalog.unreachable, name) > 0) continue;
+    if (is_ruled_out(place, start) || std::ranges::count(catalog.unreachable, name) > 0) continue;
     catalog.unreachable.push_back(
         fmt::format("{} (which the cluster file of {} lacks)", name, peers_.name_of(peers_.self())));
   }

@@ -29,7 +29,7 @@ class Outsiders {
   void add_to(Catalog& catalog, const ObjectKey& start, const Roll& places);
 
  private:
-  bool is_ruled_out(const std::string& name, const ObjectKey& start);
+  bool is_ruled_out(const std::string& place, const ObjectKey& start);
   bool is_in_run(const std::string& place, const std::string& run);
 
   Store& store_;

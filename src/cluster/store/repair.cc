@@ -40,7 +40,7 @@ std::set<std::string> runs_still_mirrored(const Catalog& all, bool awaits_peers)
 
 }  // namespace
 
-RepairReport Replicator::repair(bool is_asked) {
+RepairReport Replicator::repair(bool is_asked, bool goes_on_in_run) {
   const std::lock_guard lock{*repairing_};
   attendance_.set_unrescued({});
   bool met_run = false;
@@ -49,7 +49,7 @@ RepairReport Replicator::repair(bool is_asked) {
     if (check_ == StoreCheck::kMending && !met_run) check_ = StoreCheck::kDone;
   });
   try {
-    RepairReport report = try_repair(is_asked);
+    RepairReport report = try_repair(is_asked, goes_on_in_run);
     met_run = report.met_run;
     return report;
   } catch (const std::system_error& error) {
@@ -114,15 +114,6 @@ void Replicator::check_everything(const std::function<bool()>& is_busy,
   }
 }
 
-std::vector<std::string> Replicator::replace_damaged() {
-  const std::lock_guard lock{*repairing_};
-  for (const ObjectKey& key : store_.list_damaged()) {
-    const std::shared_ptr<void> intake = attendance_.intakes().add(key, Intakes::IfComing::kWait);
-    fetch(key);
-  }
-  return describe_unsound(true);
-}
-
 void Replicator::end_arrival() {
   const bool is_joining = attendance_.arrival().is_joining;
   if (is_joining) {
@@ -142,7 +133,7 @@ void Replicator::keep_company(bool is_settled) {
   store_.note_kin(Kin::kCompany, company);
 }
 
-RepairReport Replicator::try_repair(bool is_asked) {
+RepairReport Replicator::try_repair(bool is_asked, bool goes_on_in_run) {
   store_.recover();
   if (store_.has_newly_recovered()) amiss_ = true;
   if (!has_synced_names_) store_.sync_names();
@@ -171,7 +162,7 @@ RepairReport Replicator::try_repair(bool is_asked) {
   bool is_behind = false;
   const std::set<std::string> mirrored = runs_still_mirrored(all, awaits_peers_);
   for (const Holding& holding : all.objects) {
-    if (attendance_.is_in_run()) {
+    if (attendance_.is_in_run() && !goes_on_in_run) {
       report.met_run = is_behind = true;
       amiss_ = true;
       break;
@@ -191,7 +182,8 @@ RepairReport Replicator::try_repair(bool is_asked) {
   const std::vector<std::string> unsound = describe_unsound(is_asked);
   report.problems.insert(report.problems.end(), unsound.begin(), unsound.end());
   report.complete = report.complete && unsound.empty();
-  if (!report.complete || !attendance_.is_caught_up()) amiss_ = true;
+  // Whoever concludes deserted runs has not seen a survey that went on in a run.
+  if (!report.complete || !attendance_.is_caught_up() || goes_on_in_run) amiss_ = true;
   return report;
 }
 

@@ -130,7 +130,7 @@ SaveReport Replicator::spread(const std::string& run, std::vector<HostId> holder
   }
   const StoreSites known = sites();
   report.copies = static_cast<unsigned>(std::min(holders.size(), wanted));
-  report.disks = std::min(known.disks(holders), report.copies);
+  report.disks = std::min(known.lasting_disks(holders), report.copies);
   report.saved = is_saved(holders.size(), up, hosts()) && !known.are_huddled(holders);
   if (!known.further_holders(holders, peers_.ranking_for(run), wanted).empty()) amiss_ = true;
   return report;

@@ -88,16 +88,14 @@ class Replicator {
   // At start-up, call it with `is_asked`, while serve() is already answering. Without, call it every few
   // seconds: it surveys the peers only if this host knows of something amiss, or has not for some minutes.
   // Until the first call, peers are told that runs with output in unsaved/ have not ended: store that first.
-  RepairReport repair(bool is_asked);
+  // A run ends the round, unless it `goes_on_in_run`.
+  RepairReport repair(bool is_asked, bool goes_on_in_run = false);
   // Reads a slice of what is unread, if anything is. Between runs, call it as often as can be. See Scrubber.
   void read_unread();
   StoreCheck check() const { return check_; }
   // Reads every local object from the disk. While the host `is_busy` it rests for most of the time. `tell`
   // hears the percentage that is done, and may throw to end it.
   void check_everything(const std::function<bool()>& is_busy, const std::function<void(uint8_t)>& tell);
-  // The part of a repair that may be done in a run. Returns a line for each local copy that may still not be
-  // sound.
-  std::vector<std::string> replace_damaged();
   // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
   // without them, and returns what went wrong. The `lapsed` ones have missed removals since they left.
   std::vector<std::string> take_over(size_t staying, bool with_removals, std::set<HostId> lapsed);
@@ -117,7 +115,7 @@ class Replicator {
  private:
   SaveReport spread(const std::string& run, std::vector<HostId> holders, size_t wanted,
                     const StorePeers::Work& give);
-  RepairReport try_repair(bool is_asked);
+  RepairReport try_repair(bool is_asked, bool goes_on_in_run);
   void note_unread();
   std::vector<std::string> describe_unsound(bool with_unchecked);
   // Returns how many copies there then are.

@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+constexpr const char* kInMemory = "(memory)";
 
 // Adds the disks beneath a block device. A loop device, or another with no hardware, may lead anywhere.
 bool find_disks(const fs::path& about, std::set<std::string>& disks) {
@@ -47,7 +48,7 @@ std::string disk_of_folder(const fs::path& folder, const std::string& boot_id) {
   const uint32_t type = file_system_of(folder);
   std::set<std::string> disks;
   if (type == TMPFS_MAGIC) {
-    disks = {device};
+    disks = {kInMemory + device};
   } else if (type != BTRFS_SUPER_MAGIC && type != kZfsMagic &&
              !find_disks("/sys/dev/block/" + device, disks)) {
     return "";
@@ -69,6 +70,13 @@ unsigned StoreSites::disks(std::span<const HostId> hosts) const {
     const auto next = names.upper_bound(name);
     return next == names.end() || !next->starts_with(name);
   }));
+}
+
+unsigned StoreSites::lasting_disks(std::vector<HostId> hosts) const {
+  const bool has_any = !hosts.empty();
+  std::erase_if(
+      hosts, [&](HostId host) { return sites_[index_of(host)].disk.find(kInMemory) != std::string::npos; });
+  return std::max(disks(hosts), has_any ? 1U : 0U);
 }
 
 unsigned StoreSites::distinct(std::span<const HostId> hosts, std::string StoreSite::*trait) const {

@@ -31,6 +31,8 @@ class StoreSites {
 
   // The fewest disks that their stores can be on.
   unsigned disks(std::span<const HostId> hosts) const;
+  // As a client is told it. A tmpfs has room of its own, but outlasts no power cut, and so adds none.
+  unsigned lasting_disks(std::vector<HostId> hosts) const;
   // Whether they have one disk and one address, though the cluster has other addresses.
   bool are_huddled(std::span<const HostId> holders) const;
   // The candidates that bring the holders up to `wanted`, and to three disks, machines and addresses, as far

@@ -312,11 +312,15 @@ void Store::sync_names() {
   unless_read_only([&] { disk_->sync_folder(kRunsFolder); });
 }
 
-StoreContents Store::contents(std::string_view run, const WillRead& will_read) {
-  constexpr size_t kRunsPerSignOfLife = 8;
-  // A store that was moved or unmounted is not an empty one.
+// A store that was moved or unmounted is not an empty one.
+void Store::require_folder() const {
   if (!disk_->exists(""))
     throw StoreError(fmt::format("the store {} has gone; restart its host", disk_->describe("")));
+}
+
+StoreContents Store::contents(std::string_view run, const WillRead& will_read) {
+  constexpr size_t kRunsPerSignOfLife = 8;
+  require_folder();
   std::set<std::string> runs{std::string{run}};
   if (run.empty()) {
     runs = names_under(*disk_, "");

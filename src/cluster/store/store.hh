@@ -218,6 +218,7 @@ class Store {
   // Null if it is missing. Throws Damaged.
   std::unique_ptr<ObjectReader> open_if_there(const ObjectKey& key);
   std::unique_ptr<ObjectReader> open_in_place(const ObjectKey& key);
+  void require_folder() const;
   void add_contents(const std::string& run, StoreContents& contents);
   void sync_folders(const std::string& run) const;
 

@@ -50,6 +50,7 @@ void Store::write_start_index(const Roll& starts) try {
 
 std::vector<std::string> Store::start_names() {
   constexpr size_t kUnindexedAtMost = 64;
+  require_folder();
   const Roll indexed = read_start_index();
   Roll present;
   std::vector<std::string> names;

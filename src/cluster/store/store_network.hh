@@ -48,6 +48,8 @@ class StoreNetwork {
   virtual bool is_replaced() const { return false; }
   // Whether the peer's file, when it was last heard, had this host at this very place.
   virtual bool is_known_to(HostId /*peer*/) const { return true; }
+  // Whether some peer's file had that place, or its name if this host's file lacks that.
+  virtual bool is_in_a_peers_file(const std::string& /*place*/) const { return false; }
   // To be called first on a channel that `caller` has dialled.
   virtual void welcome(const std::string& /*caller*/, MessageChannel& /*channel*/) {}
 };

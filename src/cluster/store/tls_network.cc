@@ -100,6 +100,15 @@ bool TlsNetwork::is_known_to(HostId peer) const {
   return file == files_.end() || file->second.contains(places_[index_of(self())]);
 }
 
+bool TlsNetwork::is_in_a_peers_file(const std::string& place) const {
+  const std::string name = name_in(place);
+  const bool is_own = std::ranges::count(names_, name) > 0;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(files_, [&](const auto& each) {
+    return is_own ? each.second.contains(place) : names(each.second, name);
+  });
+}
+
 Roll TlsNetwork::disks() const {
   const std::lock_guard lock(mutex_);
   Roll roll;

@@ -44,6 +44,7 @@ class TlsNetwork final : public StoreNetwork {
   bool is_disowned() const override;
   bool is_replaced() const override;
   bool is_known_to(HostId peer) const override;
+  bool is_in_a_peers_file(const std::string& place) const override;
   void welcome(const std::string& caller, MessageChannel& channel) override;
 
  private:

@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -53,6 +55,16 @@ FileDescriptor listen_as(const HostSpec& host) {
                                host.port, host.name));
 }
 
+// It can be read whenever one of them can.
+FileDescriptor either_of(const FileDescriptor& one, const FileDescriptor& other) {
+  FileDescriptor either{::epoll_create1(EPOLL_CLOEXEC), "wait for calls"};
+  for (const int each : {one.get(), other.get()}) {
+    epoll_event readable{.events = EPOLLIN};
+    check_call(::epoll_ctl(either.get(), EPOLL_CTL_ADD, each, &readable), "wait for calls");
+  }
+  return either;
+}
+
 }  // namespace
 
 void try_to_listen_as(const HostSpec& host) { listen_on(bind_address(host), 0); }
@@ -68,12 +80,15 @@ void Caller::refuse(std::string_view reason) {
 
 class Listener::State {
  public:
-  State(Credentials self, const HostSpec& host, Handler handler)
-      : strangers_(std::move(self)), handler_(std::move(handler)), socket_(listen_as(host)) {}
+  State(Credentials self, const HostSpec& host, Handler handler, FileDescriptor socket)
+      : strangers_(std::move(self)),
+        handler_(std::move(handler)),
+        socket_(socket ? std::move(socket) : listen_as(host)) {}
 
   ~State() {
     stopping_ = true;
-    ::shutdown(socket_.get(), SHUT_RDWR);
+    ::eventfd_write(stop_.get(), 1);
+    if (!is_kept_) ::shutdown(socket_.get(), SHUT_RDWR);
     acceptor_.join();
     const std::lock_guard lock{mutex_};
     for (const Call& call : calls_) {
@@ -82,6 +97,11 @@ class Listener::State {
   }
 
   uint16_t port() const { return bound_port(socket_.get()); }
+
+  FileDescriptor keep_socket() {
+    is_kept_ = true;
+    return {::fcntl(socket_.get(), F_DUPFD_CLOEXEC, 0), "duplicate a socket"};
+  }
 
  private:
   struct Call {
@@ -93,7 +113,8 @@ class Listener::State {
     name_and_pin_thread("listener", {});
     while (!stopping_) {
       try {
-        for (std::unique_ptr<TlsStream>& known : strangers_.advance(socket_.get())) take(std::move(known));
+        for (std::unique_ptr<TlsStream>& known : strangers_.advance(call_or_stop_.get()))
+          take(std::move(known));
         accept_waiting();
       } catch (const std::exception& error) {
         if (stopping_) return;
@@ -154,16 +175,20 @@ class Listener::State {
   Strangers strangers_;  // The acceptor's own.
   const Handler handler_;
   const FileDescriptor socket_;
-  std::atomic<bool> stopping_{false};
+  const FileDescriptor stop_{::eventfd(0, EFD_CLOEXEC), "make an event"};
+  const FileDescriptor call_or_stop_ = either_of(socket_, stop_);
+  std::atomic<bool> stopping_{false}, is_kept_{false};
   std::mutex mutex_;  // Guards calls_ and what they hold.
   std::list<Call> calls_;
   std::thread acceptor_{[this] { accept_all(); }};
 };
 
-Listener::Listener(Credentials self, const HostSpec& host, Handler handler)
-    : state_(std::make_unique<State>(std::move(self), host, std::move(handler))) {}
+Listener::Listener(Credentials self, const HostSpec& host, Handler handler, FileDescriptor socket)
+    : state_(std::make_unique<State>(std::move(self), host, std::move(handler), std::move(socket))) {}
 
 Listener::~Listener() = default;
+
+FileDescriptor Listener::keep_socket() { return state_->keep_socket(); }
 
 uint16_t Listener::port() const { return state_->port(); }
 

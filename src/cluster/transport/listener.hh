@@ -36,12 +36,15 @@ class Listener {
   using Handler = std::function<void(Caller&)>;
 
   // Listens at once. Throws InputError if the port is taken, as it is when this host is already running.
-  Listener(Credentials self, const HostSpec& host, Handler handler);
+  // A `socket` from keep_socket() is used in place of a new one.
+  Listener(Credentials self, const HostSpec& host, Handler handler, FileDescriptor socket = {});
   // Shuts down the connections whose handlers are still running, and waits for those.
   ~Listener();
 
   // The one that the kernel chose, if host.port was 0.
   uint16_t port() const;
+  // For the next listener at the same place. Calls wait for that one, and none is turned away meanwhile.
+  FileDescriptor keep_socket();
 
  private:
   class State;

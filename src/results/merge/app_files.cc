@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/log_gap.hh"
 #include "record/mirror_index.hh"
 #include "results/merge/output_file.hh"
 
@@ -43,14 +44,24 @@ void write_app_files(std::span<const Part> file_parts, std::span<const Part> par
 }
 
 void add_log_ends(std::span<const Part> parts, const fs::path& folder) {
-  const auto write = [&](const Record& record) {
-    const auto& piece = std::get<FilePiece>(record);
-    const fs::path log = inside(folder, piece.path);
-    if (fs::is_regular_file(log) && fs::file_size(log) >= piece.offset)
-      OutputFile(log, 0).write_at(piece.offset, piece.bytes);
-  };
+  std::map<std::string, int64_t> shifts;  // From a piece's offset to its place in the result's log.
   BlockDecoder decoder;
   for (const Part& part : parts) {
+    const auto write = [&](const Record& record) {
+      const auto& piece = std::get<FilePiece>(record);
+      const fs::path log = inside(folder, piece.path);
+      const bool is_there = fs::is_regular_file(log);
+      const uint64_t length = is_there ? fs::file_size(log) : 0;
+      int64_t& shift = shifts[piece.path];
+      if (!is_there || piece.offset + shift > length) {
+        if (part.format < 10 || (!is_there && fs::exists(log)))
+          return;  // Those keep the files that they gave.
+        const std::string_view mark = piece.offset > 0 ? kLogGapMark : "";
+        OutputFile(log, O_APPEND).write(mark);
+        shift = static_cast<int64_t>(length + mark.size() - piece.offset);
+      }
+      OutputFile(log, 0).write_at(piece.offset + shift, piece.bytes);
+    };
     if (part.files_offset)
       part.file.read_again({*part.files_offset, part.intact_bytes}, decoder, kKinds<FilePiece>, write);
   }

@@ -1,5 +1,7 @@
 #include "results/merge/merge.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <future>
 
@@ -20,6 +22,7 @@
 #include "results/merge/tables.hh"
 #include "results/merge/users_table.hh"
 #include "results/merge/waits_table.hh"
+#include "results/verdict/names.hh"
 
 namespace skein {
 namespace {
@@ -39,11 +42,21 @@ PacketTally tally_packets(const ResultSources& sources, const RunHeader& header,
   return merge_packets(header, parts, proof.facts.ended ? &proof : nullptr, exact, folder, selection);
 }
 
-// Files that were saved late are missing no more. And every application leaves some, if only its empty logs,
-// so a host that had one and reports no fault has files somewhere.
-void account_for_files(HostFacts& host, const HostGroup& with_files, Evidence& evidence) {
+// Files that were saved late are missing no more, if they are what the run left. And every application leaves
+// some, if only its empty logs, so a host that had one and reports no fault has files somewhere.
+void account_for_files(HostFacts& host, const ResultSources& sources, const RunHeader& header,
+                       Evidence& evidence) {
   const auto is_of_files = [](const NotStored& fault) { return !fault.folder.empty(); };
-  if (with_files[index_of(host.host)]) {
+  if (sources.with_files.value()[index_of(host.host)]) {
+    const auto rescued = sources.rescued_files.find(host.host);
+    for (const NotStored& fault : host.not_stored) {
+      if (!is_of_files(fault) || host.format < 10 || rescued == sources.rescued_files.end() ||
+          std::ranges::count(fault.digests, rescued->second) > 0)
+        continue;
+      host.doubts.push_back({fmt::format(
+          "host {} stored its applications' files after the run, and they may not be all that it left: {}",
+          host_name(header, host.host), fault.cause)});
+    }
     std::erase_if(host.not_stored, is_of_files);
   } else if (!host.apps.empty() && (host.ended || host.format < 8) &&
              std::ranges::none_of(host.not_stored, is_of_files)) {
@@ -61,7 +74,7 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
     hosts.push_back(part.facts);
     evidence.brief_stalls[part.facts.host] = part.brief_stalls;
     // Format 1 had the files in the part itself.
-    if (sources.with_files && part.format > 1) account_for_files(hosts.back(), *sources.with_files, evidence);
+    if (sources.with_files && part.format > 1) account_for_files(hosts.back(), sources, header, evidence);
     for (size_t endpoint = 0; endpoint < std::min<size_t>(header.endpoints, part.last_entry.size());
          ++endpoint)
       evidence.last_entry[endpoint] = std::max(evidence.last_entry[endpoint], part.last_entry[endpoint]);
@@ -126,7 +139,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
     write_app_files(file_parts, parts, folder / "apps");
     for (const fs::path& output : sources.outputs) add_format_4_mirror(output, file_parts, folder / "apps");
     add_mirrored_files(sources, header, folder);
-    if (!sources.mirrors.empty()) add_log_ends(parts, folder / "apps");
+    if (!sources.mirrors.empty() || header.format >= 10) add_log_ends(parts, folder / "apps");
   }
 
   Summary summary = summarize(sources, header, parts, std::move(packets), exact.if_checked());

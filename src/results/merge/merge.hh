@@ -29,7 +29,8 @@ struct ResultSources {
   // The same in parts up to format 4, and those hosts, even if it is left out.
   std::vector<std::filesystem::path> outputs;
   HostGroup with_output;
-  HostGroup with_rescued_files;  // Those of `with_files` whose files were found on their disks afterwards.
+  // Those of `with_files` whose files were found on their disks afterwards, each with their object's digest.
+  std::map<HostId, uint64_t> rescued_files;
   std::vector<PartSource>
       exact_parts;  // If the run has been checked: those of its replay in the exact model.
 };

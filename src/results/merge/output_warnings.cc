@@ -59,7 +59,7 @@ std::vector<std::string> warn_of_lost_output(const ResultSources& sources, const
     const auto warn = [&](const std::string& what) {
       warnings.push_back(fmt::format("the output of host {}'s applications {}", header.hosts[at], what));
     };
-    if (sources.with_rescued_files[at]) {
+    if (sources.rescued_files.contains(host)) {
       const std::string beside =
           mirrored.empty() ? ""
                            : fmt::format("; {} lists anything else that its mirrors had", kMirroredTable);

@@ -161,7 +161,8 @@ Answer ClusterResults::ask(size_t host, const ControlMessage& request) {
   });
   if constexpr (std::is_same_v<Answer, Listing>) {
     size_t most = 0;  // In any host's file. That of `cluster down` also has former hosts.
-    for (const Reply& reply : replies_) most = std::max<size_t>(most, reply.status ? reply.status->hosts_in_file : 0);
+    for (const Reply& reply : replies_)
+      most = std::max<size_t>(most, reply.status ? reply.status->hosts_in_file : 0);
     most = std::min(most, replies_.size());
     if (host < replies_.size() && replies_[host].counts_too_few(most)) {
       for (StoredRun& run : answer.runs) run.saved &= is_saved(run.copies, hosts_.size(), most);

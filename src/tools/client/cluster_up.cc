@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <regex>
+#include <thread>
 
 #include "base/decimal.hh"
 #include "base/remark.hh"
@@ -86,6 +87,21 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
   return trouble;
 }
 
+// A result may be just being saved, and hosts that repair at once may each have left a copy to another.
+std::vector<std::string> results_short_of_copies(const HostDirectory& directory, const Listing& listing) {
+  constexpr std::chrono::seconds kToSave{10}, kBetweenLooks{1};
+  std::set<std::string> runs = runs_short_of_copies(listing);
+  for (const Deadline deadline = after(kToSave); !runs.empty() && after(Nanos{0}) < deadline;) {
+    std::this_thread::sleep_for(kBetweenLooks);
+    trouble_from_each(directory, AskRepair{});
+    std::erase_if(runs,
+                  [still = runs_short_of_copies(ClusterResults(directory, directory.survey()).list({}))](
+                      const std::string& run) { return !still.contains(run); });
+  }
+  if (runs.empty()) return {};
+  return {"there are too few copies of the runs " + first_few(std::vector(runs.begin(), runs.end()))};
+}
+
 struct Followed {
   std::vector<std::string> trouble;
   bool is_handed_over = false;
@@ -167,6 +183,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
     add(broken_results(listing));
     if (listing.sight.unreached == 0) add(runs_left_behind(cluster, census, listing));
     if (trouble.empty() && listing.sight.unreached != 0) add({silence_of(listing.sight.unreachable)});
+    if (trouble.empty()) add(results_short_of_copies(directory, listing));
     if (trouble.empty()) forget_former_hosts(cluster, census, listing);
   } catch (const std::runtime_error& error) {
     if (trouble.empty()) add({fmt::format("cannot tell whether the results are whole: {}", error.what())});

@@ -84,6 +84,15 @@ std::vector<std::string> broken_results(const Listing& listing) {
   return lines;
 }
 
+std::set<std::string> runs_short_of_copies(const Listing& listing) {
+  std::set<std::string> runs;
+  for (const StoredRun& stored : listing.runs) {
+    if (stored.standing == Standing::kFixed && stored.copies < std::min(kWantedCopies, listing.sight.hosts))
+      runs.insert(stored.run);
+  }
+  return runs;
+}
+
 std::set<std::string> saved_runs_in(const Listing& listing) {
   std::set<std::string> runs;
   for (const StoredRun& stored : listing.runs) {

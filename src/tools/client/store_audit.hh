@@ -19,6 +19,9 @@ std::vector<std::string> check_stores(const HostDirectory& directory, const AskR
 // A line for each result that cannot be fetched.
 std::vector<std::string> broken_results(const Listing& listing);
 
+// The runs whose results have fewer copies than the hosts could hold.
+std::set<std::string> runs_short_of_copies(const Listing& listing);
+
 std::set<std::string> saved_runs_in(const Listing& listing);
 
 }  // namespace skein

@@ -87,7 +87,7 @@ void LabHost::restart_after_run() {
 void LabHost::check_store() {
   while (!restored_ && process_.is_alive()) process_.sleep(10ms);
   replicator_.check_everything([this] { return in_run_since_.has_value(); }, [](uint8_t /*percent*/) {});
-  if (in_run_since_ || archive_.maintain(true, true).met_run) replicator_.replace_damaged();
+  if (in_run_since_ || archive_.maintain(true, true).met_run) replicator_.repair(true, true);
 }
 
 std::vector<std::string> LabHost::take_over(size_t staying) {

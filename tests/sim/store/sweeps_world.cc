@@ -94,7 +94,9 @@ class SweepWorld {
       lab_.drives[host].before_rename = [this, host, is_in_run](const std::string& path) {
         if (!is_watching_ || !is_old_scenario(path)) return;
         simulation_.count("old objects copied");
-        simulation_.require(std::ranges::count(lab_.drives[host].files_under("runs"), path) == 0,
+        // A file that has lost its seal stays where it is until it is replaced.
+        const bool mends = path == kOldest && damaged_.erase(host) > 0;
+        simulation_.require(mends || std::ranges::count(lab_.drives[host].files_under("runs"), path) == 0,
                             path + ": it was sent to one host twice");
         simulation_.require(mix_ != Mix::kHostGone || !is_in_run(),
                             path + ": it was sent to a host in a run");
@@ -267,6 +269,7 @@ class SweepWorld {
     size_t host = 0;
     while (host + 1 < hosts && !lab_.drives[host].keeps(kOldest)) ++host;
     lab_.drives[host].damage(kOldest, is_by_program);
+    damaged_.insert(host);
     return host;
   }
 
@@ -343,6 +346,7 @@ class SweepWorld {
   size_t jobs_ = 0, working_ = 0, attempts_ = 0, counted_ = 0;
   std::vector<std::string> saved_;
   std::set<size_t> readers_;  // Those whose upkeep has read an old object.
+  std::set<size_t> damaged_;  // Those whose oldest object has yet to be replaced.
   bool is_watching_ = false, is_faulty_ = false, is_swept_ = false, is_audited_ = false;
 };
 

@@ -182,7 +182,7 @@ TEST_F(OneResultTest, ASideThatCouldConfirmEventsAndLeftNoEndIsWarnedOf) {
 TEST_F(OneResultTest, ApplicationsFilesThatAreOutOfReachDegradeTheResultUntilTheyTurnUp) {
   run_.hosts[1].add(AppExit{"writer"});
   run_.hosts[2].add(AppExit{"filler"});
-  run_.hosts[2].add(NotStored{"no room", "/unsaved"});
+  run_.hosts[2].add(NotStored{"no room", "/unsaved", {7, 0x1f}});
   run_.end_all();
   put_parts("fake", {0, 1, 2});
   const auto reasons = [](const Revision& made) { return nlohmann::json::parse(made.summary)["reasons"]; };
@@ -194,8 +194,18 @@ TEST_F(OneResultTest, ApplicationsFilesThatAreOutOfReachDegradeTheResultUntilThe
               AllOf(HasSubstr("out of reach on host h1: writer"), HasSubstr("/unsaved")));
 
   store_.put({"fake", app_files_name(HostId{1})}, "files");
-  store_.put({"fake", rescued_files_name(HostId{2}, 1)}, "files");
+  store_.put({"fake", rescued_files_name(HostId{2}, 0x1f)}, "files");
   EXPECT_THAT(settle().revision("latest").summary, HasSubstr("\"valid\""));
+}
+
+TEST_F(OneResultTest, FilesThatTurnUpDegradeTheResultUnlessTheyAreWhatTheRunLeft) {
+  run_.hosts[2].add(AppExit{"writer"});
+  run_.hosts[2].add(NotStored{"an error", "/unsaved", {7}});
+  run_.end_all();
+  put_parts("fake", {0, 1, 2});
+  store_.put({"fake", rescued_files_name(HostId{2}, 8)}, "files");
+  EXPECT_THAT(settle().usual().summary,
+              AllOf(HasSubstr("\"degraded\""), HasSubstr("may not be all that it left")));
 }
 
 TEST_F(OneResultTest, LastFollowsNeitherIdsNorAClockThatGoesBack) {

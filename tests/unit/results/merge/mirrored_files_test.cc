@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/log_gap.hh"
 #include "record/part_stream.hh"
 #include "support/fake_run.hh"
 
@@ -37,7 +38,8 @@ class MirroredFiles : public testing::Test {
 
   void on_disk(const Files& files, const std::vector<Record>& notes = {}) {
     sources_.parts.push_back({part_of(files, notes)});
-    sources_.with_files = sources_.with_rescued_files = HostGroup{}.set(1);
+    sources_.with_files = HostGroup{}.set(1);
+    sources_.rescued_files[HostId{1}] = 0;
   }
 
   // `longer` has the lengths on the host of the files that it is behind with.
@@ -69,6 +71,18 @@ class MirroredFiles : public testing::Test {
   bool is_remade_ = false, follows_renames_ = true;
   std::set<std::string> mixed_;
 };
+
+TEST_F(MirroredFiles, WhatWasPrintedAfterADiskFailedFollowsAMarkIfTheMirrorStopsShortOfIt) {
+  in_mirror(900, {{"a.out", "12"}, {"b.out", "1234"}});
+  for (const char* const log : {"a.out", "b.out", "c.out"}) {
+    run_.hosts[1].add(FilePiece{log, 4, "56"});
+    run_.hosts[1].add(FilePiece{log, 6, "78"});
+  }
+  run_.hosts[1].seal();
+  const std::string mark{kLogGapMark};
+  EXPECT_EQ(merged(),
+            (Files{{"a.out", "12" + mark + "5678"}, {"b.out", "12345678"}, {"c.out", mark + "5678"}}));
+}
 
 TEST_F(MirroredFiles, ADisksFolderIsLeftAsItIsAndTheMirrorsGoesBesideIt) {
   const Files disk{
@@ -217,7 +231,12 @@ TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
   EXPECT_EQ(merged(), (Files{{"a/big", "12345"}}));
 }
 
-TEST_F(MirroredFiles, TheEndOfALogInTheRecordsFollowsItsMirror) {
+class MirroredFilesOfFormat9 : public MirroredFiles {
+ protected:
+  MirroredFilesOfFormat9() : MirroredFiles(9) {}
+};
+
+TEST_F(MirroredFilesOfFormat9, TheEndOfALogInTheRecordsFollowsItsMirror) {
   run_.hosts[1].add(FilePiece{"a.out", 2, "34"});
   run_.hosts[1].add(FilePiece{"a.err", 2, "after a gap"});
   run_.hosts[1].seal();
