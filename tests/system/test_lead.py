@@ -236,6 +236,56 @@ def test_a_short_queue_drops_packets_at_a_moderate_load(skein):
     assert figures(run(skein, settings, packets, listed(ring)), "e0")[1] == pytest.approx(loss, abs=1)
 
 
+def turns_hot_behind_a_long_queue():
+    settings = ring_settings(Ring([], [(0, 5, 1)], [(0, 3), (4, 5)]), 200, real_mbps=10)
+    settings["events"] = [
+        {"at": "0 s", "link": ["r/0/1", "r/0/2"], "rate": "110 Mbit/s", "queue": "500 ms"},
+        {"at": "0 s", "link": ["r/0/2", "r/0/3"], "rate": "100 Mbit/s"},
+        *(
+            {"at": f"{k} s", "until": f"{k}.5 s", "link": ["r/0/4", "r/0/5"], "rate": "50 Mbit/s"}
+            for k in (1, 2)
+        ),
+    ]
+    return settings, [["e0", "e3"], ["e4", "e5"]]
+
+
+def senders(settings, **keys):
+    settings["terminals"] = [
+        group | keys if group["name"] == settings["traffic"][0]["from"] else group
+        for group in settings["terminals"]
+    ]
+
+
+def outlasts_its_stop(**link):
+    settings = ring_settings(RINGS["one"], 300, real_mbps=10, stop="1 s")
+    senders(settings, count=100, up_rate="1.5 Mbit/s", **link)
+    return settings, [["e0", "e5"]]
+
+
+def bursts_at_a_short_queue():
+    settings = ring_settings(Ring([], [(0, 5, 1)], [(0, 5)]), 800, real_mbps=10)
+    settings["isl"] = {"rate": "2 Gbit/s", "queue": "60 kB"}
+    senders(settings, count=80, up_rate="50 Mbit/s", up_queue="3 MB")
+    settings["events"] = [{"at": "0.2 s", "until": "2 s", "group": "g0", "up_rate": "1 Mbit/s"}]
+    return settings, [["e0", "e5"]]
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param(turns_hot_behind_a_long_queue(), id="turns-hot"),
+        pytest.param(outlasts_its_stop(queue="3 s"), id="long-queues"),
+        pytest.param(outlasts_its_stop(access_delay="1 s"), id="long-delay"),
+        pytest.param(bursts_at_a_short_queue(), id="short-queue"),
+    ],
+)
+def test_a_pair_meets_load_that_the_forecast_does_not_have_there(skein, case):
+    settings, pairs = case
+    packets = [(sent, *pairs[-1], 500) for sent in random.Random(1).sample(SPAN, 3000)]
+    (row,) = run(skein, settings, packets, {**LEAD, "pairs": pairs}).table("exact_check")
+    assert row["exact_lost"] > 60 and row["lost"] == pytest.approx(row["exact_lost"], abs=15)
+
+
 def test_bursts_wait_for_themselves_at_a_cold_link_as_in_the_exact_model(skein):
     settings = ring_settings(RINGS["one"], 30, size="64 B")
     packets = [(start + 12_000 * k, "e0", "e5", 1500) for start in SPAN[:: 50 * MS] for k in range(10)]

@@ -42,6 +42,17 @@ bool may_hold(std::chrono::duration<double> backlog, const Offer& offer, double 
   return 10 * mean_wait_s(offer, real_bps, rate_bps) > backlog.count() * offer.bps / rate_bps;
 }
 
+// For how long a sender's packets may go on coming once it has stopped.
+Nanos longest_way_in(const Scenario& scenario) {
+  Nanos longest = kLongestFlight;
+  for (const TerminalGroup& group : scenario.terminal_groups) {
+    const TerminalSettings& link = group.settings;
+    longest = std::max(longest, std::chrono::ceil<Nanos>(Limiter::of(link.up).queue) + link.access_delay +
+                                    link.delay_spread + kLongestFlight / 2);
+  }
+  return longest;
+}
+
 // A mark for each bucket that `rule` gives from the two.
 template <typename Rule>
 BucketMarks combined(BucketMarks marks, const BucketMarks& others, Rule rule) {
@@ -74,6 +85,7 @@ struct HotChooser::Needs {
 HotChooser::HotChooser(const Network& network, const Demand& demand)
     : network_(network),
       is_all_hot_(network.scenario().background.hot == 0 || demand.empty()),
+      longest_way_(longest_way_in(network.scenario())),
       forecast_(network, demand),
       paths_(network) {
   const bool has_list = !network.scenario().talking_pairs.empty();
@@ -102,9 +114,7 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
   Choice choice = is_all_hot_ ? Choice{Marks(hot_until_.size(), 1), Marks(epoch.slot->links.size()), {}}
                               : fit_front(epoch, needs);
   HotBuckets chosen;
-  // A slot's planned end is used, since a change may be known to the run sooner than to its replay.
-  chosen.carries_to_ends = epoch.end > epoch.slot->end - kLongestFlight &&
-                           needs.flows.hops_through(choice.is_hot, choice.approaches, true) <= kAmpleHops;
+  chosen.carries_to_ends = needs.flows.hops_through(choice.is_hot, choice.approaches, true) <= kAmpleHops;
   for (uint32_t bucket = 0; bucket < hot_until_.size(); ++bucket) {
     const Limiter limiter = limiter_of(epoch, bucket);
     // A managed queue drops by what it has met before, which no summary holds. So it cannot wait to turn hot
@@ -115,7 +125,7 @@ std::shared_ptr<const HotBuckets> HotChooser::choose(const Epoch& epoch, std::sp
     if (choice.is_hot[bucket] != 0 || (may_queue && is_managed(epoch, bucket))) {
       if (!is_all_hot_ && hot_until_[bucket] <= last_start_) chosen.turn_hot.push_back(bucket);
       hot_until_[bucket] =
-          epoch.end + kLongestFlight + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
+          epoch.end + longest_way_ + std::min(std::chrono::ceil<Nanos>(limiter.queue), kLongestDrain);
     }
     const bool is_satellite = bucket<network_.satellites(), is_hot = hot_until_[bucket]> epoch.start;
     (is_satellite ? chosen.satellites : chosen.links).push_back(is_hot ? 1 : 0);
@@ -167,6 +177,7 @@ bool HotChooser::can_follow(const Epoch& epoch, uint32_t bucket) const {
          !is_managed(epoch, bucket);
 }
 
+// No summary tells of a managed queue, or of one that is too short to have a noticeable wait.
 HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, std::span<const float> real_bps) const {
   Marks is_hot(hot_until_.size());
   const Offer& unseen = forecast_.unseen();
@@ -177,7 +188,7 @@ HotChooser::Marks HotChooser::find_on_paths(const Epoch& epoch, std::span<const 
     const Limiter limiter = limiter_of(epoch, bucket);
     if (network_.scenario().record_buckets || may_fill(offer, real_bps[bucket], limiter) ||
         may_hold(kNoticeableWait, offer, real_bps[bucket], limiter.rate_bps()) ||
-        (offer.bps > 0 && is_managed(epoch, bucket))) {
+        (offer.bps > 0 && (is_managed(epoch, bucket) || limiter.queue <= kNoticeableWait))) {
       is_hot[bucket] = 1;
     } else {
       waits_s[bucket] = mean_wait_s(offer, real_bps[bucket], limiter.rate_bps());

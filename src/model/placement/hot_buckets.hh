@@ -29,8 +29,8 @@ struct HotBuckets {
   std::vector<uint32_t> turn_hot;  // With this epoch.
   std::vector<uint32_t> followed;  // Cold, on a pair's way, and summaries tell a real packet its wait.
   std::vector<uint32_t> shed;      // Their own background needs them hot, but the front has no room.
-  // Copies go on past their last hot bucket. Near a slot's end that is more exact, as new routes may lead
-  // them to others, so it is done if the front has ample room.
+  // Copies go on past their last hot bucket. That is more exact, since a bucket further on may turn hot, or
+  // new routes lead to others. So it is done if the front has ample room.
   bool carries_to_ends = false;
 
   bool operator==(const HotBuckets&) const = default;
@@ -75,6 +75,7 @@ class HotChooser {
 
   const Network& network_;
   const bool is_all_hot_;
+  const Nanos longest_way_;
   BucketForecast forecast_;
   PairPaths paths_;
   bool expects_pairs_ = false;  // The applications name some.
