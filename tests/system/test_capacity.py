@@ -282,20 +282,53 @@ def test_check_says_when_fewer_machines_would_do(skein):
     )
 
 
-def test_check_advises_a_lead_to_applications_under_a_load_that_only_just_fits(skein):
+def test_check_advises_a_lead_only_between_machines_that_have_room_for_it(skein):
+    cluster = skein.folder / "cluster.toml"
+    skein("cluster", "init", cluster, "192.0.2.1", "192.0.2.2")  # Nothing connects to them.
+    note_speed(skein, 20)
+    settings = scenario(apps=[{"on": "london", "command": "true"}], **background_load(200_000))
+
+    def advises(hosts, share, **more):
+        options = ("--cluster", cluster, "--hosts", hosts)
+        scale = share * check(skein, settings, *options)["fit"]["most_scale"]
+        return check(skein, {**settings, **more}, *options, "--scale", scale)["fit"]["advises_lead"]
+
+    assert [advises(hosts, share) for hosts in (1, 2) for share in (0.3, 0.9)] == [False, False, True, False]
+    assert not advises(2, 0.3, background={"lead": "1 s"})
+    assert not advises(2, 0.3, record={"loads": True})
+
+
+def crowd_of_endpoints(count):
+    return [{"name": f"e{k}", "lat": 40 + k / 4, "lon": k} for k in range(count)]
+
+
+def test_check_surveys_the_pairs_that_talk_first(skein):
+    background = {"sample": 0.5, "pairs": [["e28", "e29"]]}
+    settings = scenario(endpoints=crowd_of_endpoints(30), background=background, **background_load())
+    talking = [(path["from"], path["to"]) for path in check(skein, settings)["paths"] if path["talks"]]
+    assert talking == [("e28", "e29"), ("e29", "e28")]
+
+
+def test_check_asks_for_the_pairs_if_it_has_guessed_them_and_finds_no_sample(skein):
     cluster = skein.folder / "cluster.toml"
     skein("cluster", "init", cluster, "192.0.2.1")  # Nothing connects to it.
     note_speed(skein, 20)
-    settings = scenario(apps=[{"on": "london", "command": "true"}], **background_load(200_000))
-    most = check(skein, settings, "--cluster", cluster)["fit"]["most_scale"]
+    settings = scenario(endpoints=crowd_of_endpoints(3), **background_load(200_000))
+    settings["isl"] = {"rate": "200 Mbit/s"}
+    settings["traffic"][0]["rate"] = "10 Tbit/s"
+    assert "background.pairs" in check(skein, settings, "--cluster", cluster)["fit"]["remedy"]
+    listed = settings | {"background": {"pairs": [["e0", "e1"]]}}
+    assert "background.pairs" not in check(skein, listed, "--cluster", cluster)["fit"]["remedy"]
 
-    def advises(share, **more):
-        options = ("--cluster", cluster, "--scale", most * share)
-        return check(skein, {**settings, **more}, *options)["fit"]["advises_lead"]
 
-    assert [advises(share) for share in (0.5, 0.9, 1.5)] == [False, True, False]
-    assert not advises(0.9, background={"lead": "1 s"})
-    assert not advises(0.9, record={"loads": True})
+def test_check_foresees_the_exact_check_by_the_whole_load(skein):
+    note_speed(skein, 20)
+    settings = scenario(duration="1 h", **background_load(200_000))
+    exact, *others = (
+        check(skein, settings | {"background": each}, "--workers", 1)["fit"]["exact_check_s"]
+        for each in ({}, {"lead": "1 s"}, {"sample": 0.5, "pairs": []})
+    )
+    assert exact is None and others[0] > 1 and others[1] == pytest.approx(others[0], rel=0.2)
 
 
 def test_a_run_advises_one_host_and_can_take_one_of_a_cluster(skein, local_cluster):

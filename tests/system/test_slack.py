@@ -215,3 +215,5 @@ def test_real_packets_are_refused(skein):
             refusal = skein(command, skein.write(world()), "--hosts", 2, *options, expect=BAD_INPUT)
             assert "parks only synthetic packets" in refusal.stderr
     skein("check", skein.write(world()), "--hosts", 2, *ESTIMATE)
+    refusal = skein("sweep", skein.write(world()), "--hosts", 2, "--out", "study", expect=BAD_INPUT).stderr
+    assert "parks only synthetic packets" in refusal and "runs to do" not in refusal

@@ -15,11 +15,11 @@ inline constexpr double kUsualHopNs = 17;
 // A busier worker is too slow to catch up after a burst or a stall. Workers cannot help those of another
 // host, but must wait for them, so several hosts need more slack.
 constexpr double most_busy(size_t hosts) { return hosts == 1 ? 0.7 : 0.6; }
-// With a lead only the mean pace counts, and the rest goes to the feed and to waits. Without slack, hosts
-// still wait for each other at every step. See journal/a-slots-start-in-the-front.md.
+// With a lead only the mean pace counts, but the feed and the front take their share, and a lead that is used
+// up is worse than none. Hosts with slack no longer wait for each other at every step.
 inline double most_busy(size_t hosts, const Background& background) {
-  if (!background.has_lead() || (hosts > 1 && !background.has_slack())) return most_busy(hosts);
-  return hosts == 1 ? 0.8 : 0.7;
+  if (!background.has_lead()) return most_busy(hosts);
+  return hosts > 1 && background.has_slack() ? 0.7 : 0.6;
 }
 
 // The resources that one host may use.

@@ -18,7 +18,8 @@ struct Fit {
   // If `headroom` is below 1: as in SampleAdvice.
   std::optional<double> sample;
   std::string obstacle;
-  bool advises_lead = false;  // It fits, but so closely that bursts and stalls may make real packets late.
+  bool advises_lead = false;  // It would keep the network and other hosts' stalls from real packets.
+  std::optional<double> exact_check_s;  // If the background, as given or advised, needs that check.
 
   bool fits() const { return problems.empty(); }
   // The highest --scale that fits, rounded down to two figures, given the present one.

@@ -1,5 +1,6 @@
 #include "cluster/capacity/pair_loads.hh"
 
+#include "cluster/capacity/sample_advice.hh"
 #include "model/routing/path.hh"
 
 namespace skein {
@@ -18,6 +19,10 @@ std::vector<PairLoad> pairs_to_survey(const Network& network) {
   for (const Traffic& traffic : network.scenario().traffic) {
     if (traffic.users && traffic.users->along)
       add(traffic.users->along->front(), traffic.users->along->back());
+  }
+  const size_t endpoints = network.endpoints();
+  if (endpoints * (endpoints - 1) > kMostPairs) {
+    for (const auto& [one, other] : pairs_under_sample(network.scenario())) add(one, other);
   }
   for (uint32_t one = 0; one < network.endpoints() && pairs.size() < kMostPairs; ++one) {
     for (uint32_t other = one + 1; other < network.endpoints(); ++other) add(one, other);

@@ -24,8 +24,8 @@ struct PairLoad {
   std::vector<NodeId> routers;  // In the slot that is being surveyed.
 };
 
-// Among a few endpoints, every pair, both ways. Among many, those that some load follows, and then the first
-// endpoint's, up to a limit.
+// Among a few endpoints, every pair, both ways. Among many, those that some load follows, those that talk,
+// and then the first endpoint's, up to a limit.
 std::vector<PairLoad> pairs_to_survey(const Network& network);
 // Finds the routers of those that are bound for `columns`.
 void trace_pairs(const Network& network, const Epoch& epoch, ColumnRange columns, std::span<PairLoad> pairs);

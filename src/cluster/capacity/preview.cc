@@ -169,18 +169,20 @@ Json sample_json(const Preview& preview) {
 Json pairs_json(const Network& network, std::span<const PairLoad> pairs, double sample) {
   const double packet_bytes = usual_sampled_bytes(network.scenario());
   std::set<std::pair<NodeId, NodeId>> talking;
-  for (const auto& [one, other] : sample < 1 ? pairs_under_sample(network.scenario()) : TalkingPairs{})
+  for (const auto& [one, other] : pairs_under_sample(network.scenario()))
     talking.insert(std::minmax(network.terminal_node(one), network.terminal_node(other)));
   Json list = Json::array();
   for (const PairLoad& pair : pairs) {
     if (pair.fullest.empty()) continue;
-    const double most_s = talking.contains(std::minmax(pair.from, pair.to)) ? kMostLumpWaitS : INFINITY;
+    const bool talks = talking.contains(std::minmax(pair.from, pair.to));
+    const double most_s = talks ? kMostLumpWaitS : INFINITY;
     const auto [least, most] = std::ranges::minmax(pair.fullest, {}, &HotSpot::load);
     const auto loaded =
         std::ranges::count_if(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; });
     list.push_back(
         {{"from", network.name(pair.from)},
          {"to", network.name(pair.to)},
+         {"talks", talks},
          {"slots", pair.fullest.size()},
          {"slots_loaded", loaded},
          {"least_load", least.load()},
@@ -288,6 +290,7 @@ Json fit_json(const Fit& fit, double scale) {
           {"remedy", fit.fits() ? Json{} : Json(fit.remedy())},
           {"sample", fit.sample ? Json(*fit.sample) : Json{}},
           {"advises_lead", fit.advises_lead},
+          {"exact_check_s", fit.exact_check_s ? Json(std::ceil(*fit.exact_check_s)) : Json{}},
           {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))},
           {"headroom", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(1))}};
 }
@@ -347,16 +350,26 @@ void Preview::judge_again() {
   }
   needs = estimate_needs(network, demand, placement, found, slowed);
   fit = judge_fit(found, rooms, needs);
-  // With more headroom, the benchmarks kept time without one: journal/a-front-with-room.md.
-  constexpr double kEasyHeadroom = 1.3;
+  // A lead spares real packets the way between machines, and only while the background stays well ahead of
+  // the clock. On one machine it carries no more than none: journal/the-exact-check.md.
+  constexpr double kHeadroomForLead = 2;
   const Scenario& scenario = network.scenario();
-  fit.advises_lead = fit.headroom >= 1 && !rooms.front().offline && !scenario.apps.empty() &&
-                     !scenario.background.has_lead() && !why_no_lead(scenario) &&
-                     std::ranges::min(needs, {}, &HostNeeds::work_headroom).work_headroom < kEasyHeadroom;
-  if (fit.headroom == 0 || fit.headroom >= 1) return;
-  SampleAdvice advice{network, demand, sample_work(), fit.headroom};
-  fit.sample = advice.sample;
-  fit.obstacle = std::move(advice.obstacle);
+  const Background& background = scenario.background;
+  fit.advises_lead = rooms.size() > 1 && rooms.front().has_network && fit.headroom >= kHeadroomForLead &&
+                     !rooms.front().offline && !scenario.apps.empty() && !scenario.traffic.empty() &&
+                     !background.has_lead() && !why_no_lead(scenario);
+  if (fit.headroom > 0 && fit.headroom < 1) {
+    SampleAdvice advice{network, demand, sample_work(), fit.headroom};
+    fit.sample = advice.sample;
+    fit.obstacle = std::move(advice.obstacle);
+  }
+  if (background.is_exact() && !fit.sample) return;
+  double work_cores = 0, workers = 0;
+  for (const HostNeeds& host : needs) work_cores += host.work_cores;
+  for (const HostRoom& room : rooms)
+    workers += room.workers > 0 ? std::min(room.workers, room.cores) : room.cores;
+  if (background.sample < 1) work_cores /= sample_work().at(background.sample);
+  fit.exact_check_s = to_seconds(scenario.duration) * work_cores / std::max(workers, 1.0);
 }
 
 Json preview_json(const Preview& preview, double scale) {

@@ -195,13 +195,14 @@ Lines sample(const Json& preview) {
   Lines lines{fmt::format("{:g}{}; the least is {:g}", all["of_waits"].get<double>(),
                           all["of_waits"] == all["given"] ? "" : " is advised", all["least"].get<double>())};
   const Json& paths = preview["paths"];
-  const auto wait_of = [](const Json& path) { return path["lump_wait_ns"]; };
+  const auto wait_of = [](const Json& path) { return std::pair{path["talks"], path["lump_wait_ns"]}; };
   if (const auto worst = std::max_element(
           paths.begin(), paths.end(), [&](const Json& a, const Json& b) { return wait_of(a) < wait_of(b); });
-      worst != paths.end() && !wait_of(*worst).is_null()) {
-    lines.push_back(
-        fmt::format("its lumps add about {:.2f} ms to the mean wait from {} to {}, and less elsewhere",
-                    1e3 * seconds_of(wait_of(*worst)), text_of((*worst)["from"]), text_of((*worst)["to"])));
+      worst != paths.end() && !(*worst)["lump_wait_ns"].is_null()) {
+    lines.push_back(fmt::format(
+        "its lumps add about {:.2f} ms to the mean wait from {} to {}, the most of the {}",
+        1e3 * seconds_of((*worst)["lump_wait_ns"]), text_of((*worst)["from"]), text_of((*worst)["to"]),
+        (*worst)["talks"] == true ? "talking pairs that were surveyed" : "pairs that were surveyed"));
   }
   Lines whole;
   for (const Json& entry : all["whole_entries"]) whole.push_back("traffic." + entry.dump());
@@ -251,7 +252,13 @@ Lines verdict(const Json& preview) {
     lines.insert(lines.begin(), "no; " + text_of(fit["remedy"]));
   }
   if (fit["advises_lead"])
-    lines.emplace_back("bursts and stalls may make real packets late: `--set background.lead=1s` hides them");
+    lines.emplace_back(
+        "the network, or a stall on any host, may make real packets late: `--set background.lead=3s` hides "
+        "them");
+  if (!fit["exact_check_s"].is_null()) {
+    lines.push_back(fmt::format("its check against the exact model would then take about {:g} s",
+                                fit["exact_check_s"].get<double>()));
+  }
   if (const Json fewer = fit.value("fewer_hosts", Json{}); !fewer.is_null())
     lines.push_back(fewer_hosts_advice(fewer, preview["needs"].size()));
   if (!preview["needs"].front()["measured"] && !fit["most_scale"].is_null())

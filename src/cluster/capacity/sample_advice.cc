@@ -63,6 +63,9 @@ SampleAdvice::SampleAdvice(const Network& network, const Demand& demand, const S
                            work.at(least.rounded()) / room);
     if (work.over_lumps_alone(least.rounded()) > 2)
       obstacle += ", since flows that meet its pairs at busy links run whole";
+    if (const size_t count = scenario.endpoints.size();
+        count > 2 && pairs_under_sample(scenario).size() == count * (count - 1) / 2)
+      obstacle += "; it takes any two endpoints for a pair, so list those that talk in `background.pairs`";
   } else {
     // Nothing foresees the work of real packets, or of the applications.
     const double margin = scenario.apps.empty() ? 0.8 : 0.4;

@@ -7,6 +7,7 @@
 #include "base/spare_pages.hh"
 #include "cluster/run/local_work.hh"
 #include "model/scenario/read_slack.hh"
+#include "model/traffic/least_sample.hh"
 #include "results/merge/describe.hh"
 
 namespace skein {
@@ -106,6 +107,9 @@ void LocalWork::build() {
     check_slack_with_real_packets(layout_->network.scenario().background);
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;
+  // A late run may advise a sample, which must be one that the flows allow too.
+  if (!plan_.offline && header_.least_sample < 1)
+    header_.least_sample = least_sample(layout_->network, layout_->demand).rounded();
   header_.offline = plan_.offline;
   if (plan_.offline) header_.apps.clear();
   if (const Scenario& scenario = layout_->network.scenario();

@@ -12,6 +12,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/app_image.hh"
+#include "model/scenario/read_slack.hh"
 #include "model/scenario/replayed.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
@@ -170,6 +171,7 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
     refuse_impossible_checks(loaded.scenario);
     study = std::make_shared<Study>(loaded.scenario.study);
   }
+  if (!offline) check_slack_with_real_packets(loaded.scenario.background);
   run.study = study;
   run.has_exact_background = loaded.scenario.background.is_exact();
   std::set<std::string> endpoints;
