@@ -33,6 +33,7 @@ class Run:
         self.id = ""
         self._cluster = options.get("cluster")
         self._has_told = False  # How the run ended.
+        self._is_being_checked = False  # So it has ended, and an interrupt would leave it unchecked.
         self._has_news = threading.Event()
         words = ["run", os.path.abspath(scenario), "--json", *arguments.options(options)]
         self._command = Command(words, progress, self._hear)
@@ -47,6 +48,7 @@ class Run:
     def _hear(self, line: str) -> None:
         if started := _STARTED.fullmatch(line):
             self.id = started[1]
+        self._is_being_checked |= line.startswith("checking run ")
         if started or not line:
             self._has_news.set()
 
@@ -54,7 +56,8 @@ class Run:
         return self
 
     def __exit__(self, raised: type[BaseException] | None, *rest: object) -> None:
-        self._command.interrupt()
+        if raised is not None or not self._is_being_checked:
+            self._command.interrupt()
         self._command.wait()
         if raised is None and not self._has_told:
             self._result()
@@ -99,7 +102,8 @@ class Run:
 
     def stop(self) -> Result:
         """Ends the run now, without lowering its verdict."""
-        self._command.interrupt()
+        if not self._is_being_checked:
+            self._command.interrupt()
         return self._result()
 
     def wait(self) -> Result:

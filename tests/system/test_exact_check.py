@@ -13,6 +13,7 @@ import pytest
 from promises.result import Result
 from support.offline import MS, Packet, as_run, estimate, send, stream
 from support.program import BAD_INPUT, FINISHED, INEXACT, UNCHECKED, VALID
+from support.scenario import scenario
 from support.waiting import wait_until
 from test_background_limits import LINK, ring
 
@@ -217,6 +218,62 @@ def test_packets_that_an_outage_takes_in_both_give_chance_no_room(skein):
     assert abs(pair["delay_off_ns"]) < MS / 2 and 0.01 < pair["loss_off"] < 0.035
 
 
+def test_an_episode_that_the_mean_hides_makes_the_run_inexact(skein):
+    """An unlisted pair overfills a link until it is learnt, and has 40 s at ease afterwards."""
+    packets = stream("e0", "e5", MS // 6, 1000 * MS) + stream(
+        "e0", "e5", MS // 4, 40_000 * MS, 1000 * MS, bytes=60
+    )
+    settings = ring(60, duration="40 s", background={"lead": "1 s"})
+    settings["traffic"][0] |= {"size": "1200 B", "stop": "1 s"}
+    result = send(skein, settings, packets, expect=INEXACT)
+    (pair,), (row,) = result.summary["exact_check"]["worst"], result.table("exact_check")
+    assert abs(pair["delay_off_ns"]) < MS / 2 and abs(pair["loss_off"]) < 0.01
+    assert row["second_off"] == 0 and result.summary["reasons"][0].endswith("in second 0")
+
+
+def overloaded_unseen():
+    """Until it is learnt, a pair meets only a summary of a link that bursts overload."""
+    settings = ring(150, background={"lead": "2 s", "pairs": [["e0", "far"]]})
+    settings["endpoints"] += [{"name": "far", "lat": 0, "lon": -15}]
+    settings["isl"] = {"rate": "100 Mbit/s", "queue": "200 us"}
+    return settings
+
+
+def test_a_loss_that_is_spread_over_many_pairs_is_judged_as_their_sum(skein):
+    settings = overloaded_unseen()
+    settings["endpoints"] += [{"name": f"p{k}", "lat": 0, "lon": 0} for k in range(40)]
+    packets = [Packet(100 * MS + 3_141_593 * n, f"p{n % 40}", "e5", 100) for n in range(280)]
+    off, *others = send(skein, settings, packets, expect=INEXACT).table("exact_check")
+    assert (off["from"], off["to"], off["packets"]) == ("*", "e5", 280)
+    assert len(others) == 40 and all(row["agrees"] for row in others)
+
+
+def test_probes_whose_ttl_runs_out_are_judged(skein):
+    probes = stream("e0", "e5", 3_141_593, 1000 * MS, bytes=100, ttl=4)
+    result = send(skein, overloaded_unseen(), probes, expect=INEXACT)
+    assert result.summary["real"]["delivered"] == 0
+
+
+def test_packets_that_only_the_exact_model_still_has_at_a_stop_are_judged(skein):
+    result = send(skein, ring(20, background=LEAD), CALL[:100])
+    stop = result.packets[-1]["due_ns"] + 50 * MS
+    summary = result.summary | {"stopped": {"reason": "app_ended", "time_ns": stop}}
+    (result.folder / "summary.json").write_text(json.dumps(summary))
+    with (result.folder / "scenario.toml").open("a") as file:
+        file.write('\n[[changes]]\nknown = "100 ms"\nby = "test"\nnode = "e5"\ndelay = "900 ms"\n')
+    (pair,) = skein("replay", result.folder, "--exact", "--json", expect=7).json()["pairs"]
+    assert pair["packets"] == 100 and not pair["agrees"]
+
+
+def test_a_late_run_advises_no_sample_that_full_uplinks_forbid(skein):
+    users = [{"name": "users", "count": 30_000, "lat_range": [-45, 45], "up_rate": "4 Mbit/s"}]
+    traffic = [{"from": "users", "to": "users", "rate": "135 Gbit/s", "size": "600 B"}]
+    file = skein.write(scenario(duration="500 ms", endpoints=[], terminals=users, traffic=traffic))
+    least = skein("check", file, "--json", "--offline").json()["sample"]["least"]
+    blame = skein.run(file, "--workers", 1).summary["blame"] or {"text": ""}
+    assert all(float(advised) >= least for advised in re.findall(r"--sample ([\d.]+)", blame["text"]))
+
+
 def test_the_figures_end_at_the_runs_stop_and_not_a_lead_later(skein):
     settings = ring(2, duration="30 s", end_with="job", background={"lead": "5 s"})
     settings["apps"] = [{"name": "job", "on": "e0", "command": "sleep 0.5"}]
@@ -354,6 +411,23 @@ def test_a_clusters_checked_result_outlives_a_host(machines):
     assert result.summary["copies"] == 3 and len(skein("runs", "--json", *hosts.options).json()) == 1
     hosts.kill(["h0"])
     assert fetched(skein, *hosts.options, run=result.summary["run"]).summary == result.summary
+
+
+def test_a_sampled_result_with_a_live_event_can_be_replayed_and_run_again(skein):
+    """As a planned event, that one would need a larger sample."""
+    change = {"known": "100 ms", "by": "test", "group": "g1", "up_rate": "9 Mbit/s"}
+    settings = ring(182, isl={"rate": "10 Gbit/s"}, background=lumps(0.1), changes=[change])
+    settings["traffic"][0]["size"] = "100 B"
+    result = send(skein, settings, CALL[:100])
+    assert skein("replay", result.folder, "--json").json()["identical"]
+
+
+def test_a_replay_records_the_buckets_of_a_lead_only_in_the_exact_model(skein):
+    result = send(skein, ring(50, background=LEAD), CALL[:100])
+    options = "replay", result.folder, "--set", "record.buckets=true"
+    assert "add --exact" in skein(*options, expect=BAD_INPUT).stderr
+    skein(*options, "--exact", "--out", "again")
+    assert Result(skein.folder / "again").table("buckets")
 
 
 def test_a_sweep_checks_its_runs_and_names_their_settings(skein):

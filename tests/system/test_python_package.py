@@ -36,6 +36,15 @@ def package(skein, monkeypatch):
     return importlib.import_module("skein")
 
 
+def test_stopping_a_run_that_is_being_checked_waits_for_the_check(skein, package):
+    settings = scenario(duration="4 s", background={"lead": "100 ms"}, **background_load(200_000))
+    table = skein.folder / "packets.csv"
+    table.write_text("sent_ns,from,to,bytes\n0,london,new-york,100\n")
+    with package.start(skein.write(settings), "out", offline=True, packets=table, workers=1) as run:
+        wait_until(lambda: run._is_being_checked, "the check")
+        assert run.stop().verdict == "valid"
+
+
 @pytest.mark.parametrize("source", ["wheel", "checkout"])
 def test_it_installs_with_pip(skein, source):
     def python(*words, interpreter=sys.executable):

@@ -40,7 +40,7 @@ struct Window {
   std::vector<Ending> in_exact_model;  // In the order of `packets`.
   PacketTally tally;                   // Without its pairs.
   TallyMap<NodePair, LateShare> pairs;
-  TallyMap<NodePair, PairCheck> checks;
+  TallyMap<std::tuple<NodeId, NodeId, uint32_t>, PairDifference> checks;  // By pair and second.
   std::vector<Nanos> errors;
   Delays delays;
   std::string rows;
@@ -136,15 +136,13 @@ void read_exact_model(Window& window, std::span<const Part> exact, KeyRange keys
                             [&](const Ending& packet) { window.in_exact_model.push_back(packet); });
 }
 
-// After a stop, the two models no longer have the same synthetic traffic.
 void check(Window& window, const RunHeader& header, const Ending& packet, size_t place, RunTime stop) {
   const Entry& entry = packet.entry;
   if (place >= window.in_exact_model.size() || window.in_exact_model[place].entry.id != entry.id)
     throw std::runtime_error(fmt::format("the exact model has no packet {}", index_of(entry.id)));
   const Ending& exact = window.in_exact_model[place];
-  if (is_endpoint(header, entry.from) && is_endpoint(header, entry.to) &&
-      std::max(packet.due, exact.due) < stop)
-    window.checks.at({entry.from, entry.to}).add(packet, exact);
+  if (is_checked(header, packet, exact, stop))
+    window.checks.at({entry.from, entry.to, second_of(entry.sent)}).add(packet, exact, stop);
 }
 
 void add(PacketTally& sum, const PacketTally& later) {
@@ -250,7 +248,10 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   const auto take = [&](Window window) {
     add(tally, window.tally);
     for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;
-    for (const auto& [ends, figures] : window.checks) tally.checks[ends] += figures;
+    for (const auto& [key, some] : window.checks) {
+      const auto [from, to, second] = key;
+      tally.checks[{from, to}].add(second, some);
+    }
     for (const Nanos error : window.errors) {
       errors.add(error);
       tally.worst_error = std::max(tally.worst_error, error);

@@ -220,11 +220,14 @@ class Tables {
       std::filesystem::remove(folder_ / "exact_check.csv");
       return;
     }
-    std::string rows = "from,to,packets,lost,exact_lost,mean_delay_ns,exact_mean_delay_ns,agrees\n";
-    for (const auto& [from, to, figures] : summary.exact_check->pairs) {
-      const PairFigures &run = figures.run, &exact = figures.exact;
+    std::string rows =
+        "from,to,packets,lost,exact_lost,mean_delay_ns,exact_mean_delay_ns,agrees,second_off\n";
+    for (const auto& [from, to, pair] : summary.exact_check->pairs) {
+      const PairFigures &run = pair.whole().run, &exact = pair.whole().exact;
+      const PairCheck::Second& worst = pair.worst_second();
       append_row(rows, csv_cell(from), csv_cell(to), run.packets(), run.lost, exact.lost, run.mean(run.delay),
-                 exact.mean(exact.delay), figures.agrees());
+                 exact.mean(exact.delay), pair.agrees(),
+                 worst.agrees() ? std::nullopt : std::optional{worst.number});
     }
     write_file(folder_ / "exact_check.csv", rows);
   }

@@ -28,6 +28,12 @@ nlohmann::ordered_json json_of(const SyntheticFigures& figures) {
       {"offered", figures.offered}, {"lost", figures.lost}, {"mean_delay_ns", json_of(figures.mean_delay)}};
 }
 
+std::string note_on(const PairCheck& pair) {
+  if (pair.agrees()) return "";
+  return pair.agrees_on_the_whole() ? fmt::format("  differs in second {}", pair.worst_second().number)
+                                    : "  differs";
+}
+
 std::string in_ms(std::optional<Nanos> span) {
   return span ? fmt::format("{:.3f}", 1e3 * to_seconds(*span)) : "-";
 }
@@ -42,11 +48,12 @@ ExactComparison::ExactComparison(const Recording& recording, const std::filesyst
       strict_(strict) {
   recording.read_beside(exact_folder, [&](const Ending& recorded, const Ending& exact) {
     const Entry& entry = recorded.entry;
-    if (!run_.can_judge(recorded, exact) || !is_endpoint(header_, entry.from) ||
-        !is_endpoint(header_, entry.to))
-      return;
-    pairs_[{entry.from, entry.to}].add(recorded, exact);
+    if (!is_checked(header_, recorded, exact, run_.disturbed)) return;
+    PairDifference one;
+    one.add(recorded, exact, run_.disturbed);
+    pairs_[{entry.from, entry.to}].add(second_of(entry.sent), one);
   });
+  add_sum_that_differs(pairs_);
 }
 
 size_t ExactComparison::differing() const {
@@ -86,9 +93,9 @@ ExactComparison::Errors ExactComparison::errors() const {
   Errors found;
   int64_t with_delays = 0;
   for (const auto& [ends, pair] : pairs_) {
-    found.mean_loss += std::abs(pair.loss_off()) / static_cast<double>(pairs_.size());
-    found.worst_loss = std::max(found.worst_loss, std::abs(pair.loss_off()));
-    const std::optional<Nanos> off = pair.delay_off();
+    found.mean_loss += std::abs(pair.whole().loss_off()) / static_cast<double>(pairs_.size());
+    found.worst_loss = std::max(found.worst_loss, std::abs(pair.whole().loss_off()));
+    const std::optional<Nanos> off = pair.whole().delay_off();
     if (!off) continue;
     ++with_delays;
     found.mean_delay += std::chrono::abs(*off);
@@ -124,7 +131,8 @@ std::string ExactComparison::text() const {
   }
 
   const auto name_of_pair = [&](const NodePair& ends) {
-    return fmt::format("{} > {}", node_name(header_, ends.first), node_name(header_, ends.second));
+    return fmt::format("{} > {}", name_of_checked_end(header_, ends.first),
+                       name_of_checked_end(header_, ends.second));
   };
   size_t width = 0;
   for (const auto& [ends, pair] : pairs_) width = std::max(width, name_of_pair(ends).size());
@@ -136,11 +144,11 @@ std::string ExactComparison::text() const {
   };
   add_row("pair", "packets", "run", "exact", "run", "exact", "run", "exact", "");
   for (const auto& [ends, pair] : pairs_) {
-    const PairFigures &run = pair.run, &exact = pair.exact;
+    const PairFigures &run = pair.whole().run, &exact = pair.whole().exact;
     add_row(name_of_pair(ends), run.lost + run.arrived, in_ms(run.mean(run.delay)),
             in_ms(exact.mean(exact.delay)), in_ms(run.mean(run.wait)), in_ms(exact.mean(exact.wait)),
             fmt::format("{:.2f}", 100 * run.loss()), fmt::format("{:.2f}", 100 * exact.loss()),
-            pair.agrees() ? "" : "  differs");
+            note_on(pair));
   }
   const Errors off = errors();
   text +=
@@ -173,11 +181,11 @@ std::string ExactComparison::json() const {
                          {"agrees", synthetic_agrees()}};
   }
   for (const auto& [ends, pair] : pairs_) {
-    json["pairs"].push_back({{"from", node_name(header_, ends.first)},
-                             {"to", node_name(header_, ends.second)},
-                             {"packets", pair.run.lost + pair.run.arrived},
-                             {"run", json_of(pair.run)},
-                             {"exact", json_of(pair.exact)},
+    json["pairs"].push_back({{"from", name_of_checked_end(header_, ends.first)},
+                             {"to", name_of_checked_end(header_, ends.second)},
+                             {"packets", pair.whole().run.packets()},
+                             {"run", json_of(pair.whole().run)},
+                             {"exact", json_of(pair.whole().exact)},
                              {"agrees", pair.agrees()}});
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';

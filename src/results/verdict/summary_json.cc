@@ -153,21 +153,22 @@ Json synthetic_json(const Totals& totals, uint32_t part_format) {
 Json exact_check_json(const ExactCheck& check, uint32_t part_format) {
   constexpr size_t kMostListed = 100;
   Json worst = Json::array();
-  for (const auto& [from, to, figures] :
+  for (const auto& [from, to, pair] :
        std::span{check.pairs}.first(std::min(check.pairs.size(), kMostListed))) {
+    const PairDifference& figures = pair.whole();
     const std::optional<Nanos> delay_off = figures.delay_off();
     worst.push_back({{"from", from},
                      {"to", to},
                      {"packets", figures.run.packets()},
                      {"delay_off_ns", delay_off ? Json(delay_off->count()) : Json()},
                      {"loss_off", figures.loss_off()},
-                     {"agrees", figures.agrees()}});
+                     {"agrees", pair.agrees()}});
   }
   Nanos most_delay{0};
   double most_loss = 0;
   for (const ExactCheck::Pair& pair : check.pairs) {
-    most_delay = std::max(most_delay, std::chrono::abs(pair.figures.delay_off().value_or(Nanos{0})));
-    most_loss = std::max(most_loss, std::abs(pair.figures.loss_off()));
+    most_delay = std::max(most_delay, std::chrono::abs(pair.check.whole().delay_off().value_or(Nanos{0})));
+    most_loss = std::max(most_loss, std::abs(pair.check.whole().loss_off()));
   }
   return {{"pairs", check.pairs.size()},
           {"pairs_off", check.pairs_off()},

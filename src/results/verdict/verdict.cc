@@ -202,11 +202,14 @@ class Judge {
     if (count == 0) return;
     if (summary_.verdict < Verdict::kLate) summary_.blame = blame_for_inexactness(header_.background);
     std::vector<std::string> texts;
-    for (const auto& [from, to, figures] : std::span{check->pairs}.first(std::min(count, kMostNamed))) {
+    for (const auto& [from, to, pair] : std::span{check->pairs}.first(std::min(count, kMostNamed))) {
+      const bool is_episode = pair.agrees_on_the_whole();
+      const PairDifference& figures = is_episode ? pair.worst_second().figures : pair.whole();
       const std::optional<Nanos> off = figures.delay_off();
-      texts.push_back(fmt::format("{} > {} by {}{:+.1f} points of loss", from, to,
-                                  off ? fmt::format("{:+.2f} ms and ", 1e3 * to_seconds(*off)) : "",
-                                  100 * figures.loss_off()));
+      texts.push_back(fmt::format(
+          "{} > {} by {}{:+.1f} points of loss{}", from, to,
+          off ? fmt::format("{:+.2f} ms and ", 1e3 * to_seconds(*off)) : "", 100 * figures.loss_off(),
+          is_episode ? fmt::format(" in second {}", pair.worst_second().number) : ""));
     }
     add_in_order(Verdict::kInexact, fmt::format("{} of {} pairs differed from the exact model: {}", count,
                                                 check->pairs.size(), fmt::join(texts, ", ")));
