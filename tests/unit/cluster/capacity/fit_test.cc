@@ -76,12 +76,12 @@ TEST(Fit, AdvisesNoSampleBesideALeadOrIfTooMuchWouldRunWhole) {
   EXPECT_THAT(fit_with("background={lead='1 s'}").remedy(), HasSubstr("a lead allows no sample"));
 }
 
-TEST(Fit, UnderALeadWorkersMayBeBusierUnlessHostsWaitForEachOther) {
+TEST(Fit, UnderALeadWorkersMayBeBusierOnlyOnHostsWithSlack) {
   const auto limit_for = [](size_t hosts, const char* background) {
     return preview_of({{background}, 3000}, std::vector(hosts, room_with(4))).fit.problems.at(0);
   };
   EXPECT_THAT(limit_for(1, "background={}"), HasSubstr("up to 70%"));
-  EXPECT_THAT(limit_for(1, "background={lead='1 s'}"), HasSubstr("up to 80%"));
+  EXPECT_THAT(limit_for(1, "background={lead='1 s'}"), HasSubstr("up to 60%"));
   EXPECT_THAT(limit_for(2, "background={lead='1 s'}"), HasSubstr("up to 60%"));
   EXPECT_THAT(limit_for(2, "background={lead='1 s',slack='20 ms'}"), HasSubstr("up to 70%"));
 }
