@@ -1,6 +1,7 @@
 #include "model/placement/crossing_flows.hh"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace skein {
@@ -43,14 +44,30 @@ BucketMarks CrossingFlows::before(BucketMarks sinks, const BucketMarks& conduits
   return reached_from(passages_.rbegin(), passages_.rend(), forecast_->samples(), std::move(sinks), conduits);
 }
 
-std::map<uint32_t, double> CrossingFlows::bps_on_the_way_to(uint32_t end) const {
-  std::map<uint32_t, double> bps;
-  std::vector<uint8_t> gets_there(forecast_->samples());
-  for (size_t at = passages_.size(); at-- > 0;) {
+void CrossingFlows::chain_passages() {
+  std::vector<uint32_t> last_of_sample(forecast_->samples(), kNone);
+  for (uint32_t at = 0; at < passages_.size(); ++at) {
     const auto [sample, bucket, hop] = passages_[at];
-    if (gets_there[sample] != 0) bps[bucket] += forecast_->bps(sample);
-    if (bucket == end) gets_there[sample] = 1;
+    if (bucket >= last_at_bucket_.size()) last_at_bucket_.resize(bucket + 1, kNone);
+    earlier_.push_back(
+        {std::exchange(last_of_sample[sample], at), std::exchange(last_at_bucket_[bucket], at)});
   }
+}
+
+// A flow counts up to its last passage there. The sums are taken from the latest passage back.
+std::map<uint32_t, double> CrossingFlows::bps_on_the_way_to(uint32_t end) {
+  if (earlier_.empty()) chain_passages();
+  std::vector<uint32_t> found;
+  for (uint32_t at = end < last_at_bucket_.size() ? last_at_bucket_[end] : kNone; at != kNone;
+       at = earlier_[at].at_bucket) {
+    for (uint32_t way = earlier_[at].of_sample; way != kNone; way = earlier_[way].of_sample) {
+      found.push_back(way);
+      if (passages_[way].bucket == end) break;  // Its own turn lists the rest.
+    }
+  }
+  std::ranges::sort(found, std::greater{});
+  std::map<uint32_t, double> bps;
+  for (const uint32_t at : found) bps[passages_[at].bucket] += forecast_->bps(passages_[at].sample);
   return bps;
 }
 

@@ -22,7 +22,7 @@ class CrossingFlows {
   BucketMarks before(BucketMarks sinks, const BucketMarks& conduits) const;
 
   // For each bucket that flows pass on their way to that one, their rate.
-  std::map<uint32_t, double> bps_on_the_way_to(uint32_t end) const;
+  std::map<uint32_t, double> bps_on_the_way_to(uint32_t end);
 
   // The hops that packets take in a second from the first chosen bucket on their way to the last. With
   // `to_ends`, or where routes fork, it is to the way's end. The `approaches`, by link, count if a packet
@@ -31,9 +31,19 @@ class CrossingFlows {
                       bool to_ends = false) const;
 
  private:
+  static constexpr uint32_t kNone = UINT32_MAX;
+  // The passages before one, in `passages_`.
+  struct Earlier {
+    uint32_t of_sample = kNone, at_bucket = kNone;
+  };
+
+  void chain_passages();
+
   uint32_t satellites_;
   const BucketForecast* forecast_;
   std::vector<BucketForecast::Passage> passages_;
+  std::vector<Earlier> earlier_;  // Made when first needed, like the next.
+  std::vector<uint32_t> last_at_bucket_;
 };
 
 }  // namespace skein
