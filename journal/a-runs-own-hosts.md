@@ -23,4 +23,4 @@ The store keeps the time of its file in `store/hosts`, so a restart with the for
 
 **Limit.** While some host keeps a former file, a deserted run of a dropped host waits for `skein save`. Runs of earlier releases name no hosts.
 
-The simulator's `edits` has these files, restarts, stalls and namesakes.
+The simulator's `edits` has these files, restarts, stalls and namesakes. Its hosts do not tell each other their files, so only system tests cover the rules that need that.

@@ -6,7 +6,7 @@
 
 **Cause.** The next run's order was taken from a full listing. Opening a store also looked for a tombstone of every run.
 
-**Fix.** The order comes from the names of the starts, which an index keeps. Only runs that it lacks are looked into, so a restored run still counts. A short offline run beside 3,200 results took 0.50 s of processor time, and 0.16 s beside none. Names alone brought that to 0.28 s, and the index takes away the look into each folder.
+**Fix.** The order comes from the names of the starts, which an index keeps. Only runs that it lacks are looked into, so a restored run still counts. A short offline run beside 3,200 results took 0.50 s of processor time, and 0.16 s beside none. Names alone brought that to 0.28 s, and with the index the difference is lost in the noise.
 
 **Tests.** `OneResultTest.TheNextOrderComesFromAnIndexAndFromTheRunsThatItLacks`.
 

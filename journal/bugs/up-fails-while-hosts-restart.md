@@ -8,6 +8,6 @@
 
 **Fix.** It waits for the requests under way, and keeps the listening socket, so new calls wait for it.
 
-**Tests.** `test_commands_wait_for_hosts_that_restart_themselves`.
+**Tests.** `test_commands_wait_for_hosts_that_restart_themselves`, which was never seen to fail without the fix: the moment is short. A loop of such commands around restarts had `up` fail 4 times of 15 before, and 0 of 15 after.
 
 **Cost.** A restart waits for a long `fetch` or check.

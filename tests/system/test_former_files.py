@@ -36,9 +36,11 @@ class Estate:
         wait_until(lambda: all("ready" in host.stdout for host in hosts), "the hosts")
         return hosts
 
-    def start_run(self, file):
+    def start_run(self, file, hosts=1):
         options = ("--cluster", file)
-        client = self.skein.start_run(scenario(duration="600 s", host_timeout="60 s"), *options, "--hosts", 1)
+        client = self.skein.start_run(
+            scenario(duration="600 s", host_timeout="60 s"), *options, "--hosts", hosts
+        )
         return client, self.skein.wait_for_run_time(client, 1.5, *options)["run"]
 
     def require_whole_result(self, client, file):
@@ -154,8 +156,8 @@ def test_commands_wait_for_hosts_that_restart_themselves(skein):
     names = ["h0", "h1", "h2"]
     file = estate.file(*names)
     skein("cluster", "up", file)
-    for restarts in range(1, 5):
-        client, _ = estate.start_run(file)
+    for restarts in range(1, 4):
+        client, _ = estate.start_run(file, hosts=3)
         names.append(names.pop(0))
         estate.file(*names).rename(file)
         skein("cluster", "up", file)
@@ -173,8 +175,10 @@ def test_commands_wait_for_hosts_that_restart_themselves(skein):
 def test_a_step_back_to_a_former_file_does_not_rule_out_a_host_that_stalls(skein, machines):
     estate = Estate(skein)
     present = estate.file(*machines)
-    new, *_ = estate.start(present, machines[0][:2], "h0", "h1")
+    new, *_, last = estate.start(present, *(machine[:2] for machine in machines))
     client, _ = estate.start_run(present)
+    if "h2" in machines:
+        last.signal(signal.SIGKILL)
     new.signal(signal.SIGSTOP)
     estate.start(estate.file("h0", "h1", "h2"), "h2")
     new.signal(signal.SIGCONT)
