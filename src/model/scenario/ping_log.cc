@@ -192,14 +192,14 @@ void fill_pauses(SentPings& sent, const RunSeams& seams, Nanos step) {
   const double loss = 1 - std::sqrt(static_cast<double>(pings.size()) / static_cast<double>(probes));
   const Nanos between_runs = usual_break(pings, seams, step);
   const Ping typical = typical_ping(pings);
-  int64_t stand_ins = 0;
+  int64_t added = 0;
   const auto add = [&](Ping ping, int64_t number) {
-    ping.number = number + stand_ins;
+    ping.number = number + added;
     sent.answered.push_back(ping);
   };
   const auto stand_in = [&](Nanos time, size_t line, int64_t number) {
     add({{time, line}, typical.up_ns, typical.down_ns, typical.flight}, number);
-    ++stand_ins;
+    ++added;
   };
   add(pings.front(), pings.front().number.value());
   for (size_t at = 1; at < pings.size(); ++at) {
@@ -209,13 +209,16 @@ void fill_pauses(SentPings& sent, const RunSeams& seams, Nanos step) {
     const ProbedEnds ends = seam == seams.end() ? ProbedEnds{steps_of(numbers, step)}
                                                 : ends_at(seam->second, numbers, step, between_runs);
     const Nanos start = before.time + ends.tail, end = after.time - ends.head;
+    // A run with no reply is lost for as long as it took, so it gets a number for each step of that.
+    if (seam != seams.end() && seam->second.lost_runs > 0)
+      added += std::max<int64_t>((std::min(start, end) - before.time) / step - numbers + ends.lost_head, 0);
     if (seam == seams.end() ? step_between(before, after) > slowest_step(step)
                             : end - start > step + kMostOffPace) {
       const int64_t number = after.number.value() - ends.lost_head;
       stand_in(start, before.line, number);
       if (ends.lost_head > 0)
         stand_in(std::max(end - ends.head / ends.lost_head, start + Nanos{1}), before.line, number);
-      const Sample next{after.time, after.line, after.number.value() + stand_ins};
+      const Sample next{after.time, after.line, after.number.value() + added};
       sent.pauses.push_back({.start = start,
                              .end = sent.answered.back().time + step_between(sent.answered.back(), next),
                              .usual_step = step,

@@ -90,6 +90,10 @@ std::optional<std::vector<PingRun>> read_ping_output(const InputFile& file) {
                     "this run pings another host than the one before; give each host its own file");
       target = target_in(text);
       runs.push_back({.has_heading = true});
+    } else if (text.starts_with("ping: connect: ") || text.starts_with("connect: ")) {
+      // A run that found no route, and so sent nothing.
+      runs.push_back({.totals = PingRun::Totals{.line = line}});
+      runs.emplace_back();
     } else if (is_below_rule) {
       // 100 packets transmitted, 40 received, 60% packet loss, time 9900ms
       const std::vector<PrintedNumber> counts = numbers_after(text, "");

@@ -231,6 +231,12 @@ TEST(PingProbes, ALostPingStaysWithItsRun) {
             "........xxxxxxxxxxxxxxxxxx..");
 }
 
+TEST(PingProbes, ARunWithNoReplyIsAnOutageForAsLongAsItTook) {
+  for (const std::string& lost :
+       {kPingHeading + totals_lines(1, 0), std::string{"ping: connect: Network is down\n"}})
+    EXPECT_EQ(outages_in(ping_run(0, 0, 0) + lost + ping_run(18, 0, 0)), "........xxxxxxxxxx..........");
+}
+
 TEST(PingProbes, ThoseThatCannotBePlacedAreRefused) {
   const std::string run =
       kPingHeading + reply_line(0, 1) + reply_line(1, 2) + reply_line(2, 3) + reply_line(3, 4);
