@@ -18,6 +18,7 @@ from support.offline import MS, send, stream, world
 from support.program import BAD_INPUT, DEGRADED, LATE, REPOSITORY
 from support.scenario import SHELL, background_load, endpoint, scenario
 from support.waiting import wait_until
+from test_background_limits import ring
 
 SVG = "{http://www.w3.org/2000/svg}"
 BLUE, PALE_BLUE, ORANGE, RED = "#0072b2", "#bfe0f5", "#e69f00", "#d55e00"
@@ -142,6 +143,14 @@ def test_a_run_with_a_lead_shows_what_was_left_of_it(skein, browser):
     settings = scenario(duration="2 s", apps=[PING], background={"lead": "3 s"}, **background_load())
     open_report(browser, skein.run(settings))
     assert 0 < drawn_top(browser.export("Lead left"), BLUE, "stroke")
+
+
+def test_a_run_with_a_lead_shows_its_rough_packets_and_its_check(skein, browser):
+    overload = stream("e0", "e5", 100_000, 300_000_000)
+    result = send(skein, ring(45, background={"lead": "500 ms"}), overload, expect=(0, 4))
+    open_report(browser, result)
+    assert result.summary["real"]["rough"] > 0 and " rough" in browser.text("#headline")
+    assert "e0 → e5" in browser.text("#check-table")
 
 
 def test_a_degraded_run_shows_the_lost_host(skein, browser, local_cluster):

@@ -7,6 +7,7 @@ const BUSIEST_LISTED = 8;
 /** @param {any} summary */
 export function headline({nodes, synthetic, real, releases, handovers, offline, exact_check}) {
   const expired = real.expired > 0 ? `; ${scaled(real.expired)} out of TTL` : '';
+  const rough = real.rough > 0 ? `; ${scaled(real.rough)} rough` : '';
   const tiles = [
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
@@ -20,7 +21,7 @@ export function headline({nodes, synthetic, real, releases, handovers, offline, 
     ],
     [
       'Real packets', scaled(real.offered),
-      real.offered > 0 ? `${percent(real.delivered, real.offered)} delivered${expired}` : 'none'
+      real.offered > 0 ? `${percent(real.delivered, real.offered)} delivered${expired}${rough}` : 'none'
     ],
     // The percentile is known only once the hosts' records are merged.
     real.error_p99_ns === null ?
