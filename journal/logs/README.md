@@ -47,4 +47,5 @@ What was run and found, kept as it was written. [The decisions](../README.md) ar
 - [Release 0.6.0 against 0.5.1 and the first working version](figures-of-0.6.0.md)
 - [What the bug fixes cost in speed and availability](cost-of-fixes.md): old and new commits in turns, up to 0.4.0 against 0.3.0
 - [What the fixes of 0.5.1 cost](cost-of-the-fixes-of-0.5.1.md)
+- [What the fixes of 0.6.1 cost](costs-of-0.6.1.md)
 - [Every run behind the figures for several hosts](runs-between-machines.md): every run behind the figures for several hosts, with its stolen time
