@@ -15,6 +15,7 @@ from support.waiting import wait_until
 from test_order import senders_on
 
 pytestmark = pytest.mark.alone
+like_three_machines = pytest.mark.alone(cores=12)
 
 PING = {"on": "london", "command": "ping -i 0.02 new-york"}
 
@@ -50,8 +51,7 @@ def has_a_thin_link(lab, name):
     yield
 
 
-def run_through(skein, machines, fault, victim, dilation):
-    lab = machines(3)
+def run_through(skein, lab, fault, victim, dilation):
     lab.start()
     settings = scenario(
         duration="4 s",
@@ -68,12 +68,13 @@ def run_through(skein, machines, fault, victim, dilation):
     return run, result
 
 
+@like_three_machines
 @pytest.mark.parametrize(
     "fault, victim, dilation",
     [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
 )
 def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
-    run, result = run_through(skein, machines, fault, victim, dilation)
+    run, result = run_through(skein, machines(3).share_no_cores(), fault, victim, dilation)
     summary = result.summary
     assert (summary["sync"], summary["stopped"], result.hosts[victim]["satellites"]) == ("exact", None, [])
     assert victim in {move["from"] for move in summary["moves"]}
@@ -84,7 +85,7 @@ def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, f
 @needs_delay_line
 def test_a_run_stops_at_five_seconds_behind_though_a_slow_host_is_to_be_relieved(skein, machines):
     """At a tenth of the clock's pace, it would be 9 s behind by the time of the move."""
-    _, result = run_through(skein, machines, functools.partial(is_far, delay=0.03), "h2", 10)
+    _, result = run_through(skein, machines(3), functools.partial(is_far, delay=0.03), "h2", 10)
     stopped = result.summary["stopped"]
     assert stopped and stopped["reason"] == "behind"
 
@@ -123,10 +124,11 @@ def test_a_slow_host_is_relieved_after_the_first_is_lost(skein, machines):
     assert run.result(DEGRADED).hosts["h2"]["satellites"] == []
 
 
+@like_three_machines
 @pytest.mark.slow
 @pytest.mark.parametrize("end", ["eth0", "to-h2"], ids=["from-it", "to-it"])
 def test_a_thin_link_of_a_relieved_host_stops_no_run(skein, machines, end):
-    lab = machines(3)
+    lab = machines(3).share_no_cores()
     lab.start()
     places = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
     settings = scenario(duration="22 s", endpoints=places, **background_load(100_000))
