@@ -79,6 +79,7 @@ Read these first, in this order.
 
 | entry | about |
 |---|---|
+| [A ping log is its probes](ping-logs-as-probes.md) | One rule for every form of log that ping prints |
 | [One reader, which writes down what it read](resolved-scenario.md) | How a scenario is read once, stored and sent to every host |
 | [Reading users' files without changing stored scenarios](reading-users-files.md) | Files from spreadsheets and other emulators, and format 2 |
 | [Reading files as they are meant](reading-files-as-meant.md) | Units in headings, a track's speed limits, and format 3 |
@@ -93,6 +94,7 @@ Read these first, in this order.
 
 | entry | about |
 |---|---|
+| [`valid` is measured](the-exact-check.md) | Why a run with a sample, a lead or slack ends with the exact model, and what that costs |
 | [The error of lumps](the-error-of-lumps.md) | **Partly overturned.** Why a sample cannot be right at a full queue, and how a run knows when that matters |
 | [Whole flows under a sample](whole-flows.md) | Why the flows that meet real packets at a busy bucket run whole, how far, and at what cost |
 | [A sample](a-sample.md) | Any load on a small machine at true link rates: lumps, their bursts, and what is refused |
@@ -124,6 +126,7 @@ Read these first, in this order.
 
 | entry | about |
 |---|---|
+| [A flow and its neighbours](a-flow-and-its-neighbours.md) | Why each real packet is sent by itself, and what still depends on other flows |
 | [One rule for congestion control](congestion-control.md) | Why an algorithm is the namespace's default, or is refused |
 | [Keeping the output of a program that does not wait](output-that-does-not-block.md) | Node.js and pipes, and `skein exec`'s own streams |
 | [Starting applications on time](starting-applications.md) | Shells that wait at a gate, and the limit on open files |
@@ -201,6 +204,7 @@ Read these first, in this order.
 
 | entry | about |
 |---|---|
+| [A run's own hosts](a-runs-own-hosts.md) | Why no host goes by its cluster file to say that a run is over |
 | [What a stored object is](store-objects.md) | The format of a stored object |
 | [Copies by disk](copies-by-disk.md) | Why three copies must be on three disks |
 | [Following the cluster file](following-the-cluster-file.md) | Why `cluster up` lost saved results, and the design that replaced it |
@@ -251,6 +255,7 @@ Read these first, in this order.
 
 | entry | about |
 |---|---|
+| [Tests that own their cores](tests-that-own-their-cores.md) | Which tests share no core, and what their chance failures were |
 | [Checking the promises from outside](checking-from-outside.md) | Probes and a checker that do not trust the result |
 | [Catching a leaked or twice-freed packet](packet-audit.md) | How the sanitizer builds catch a packet that is leaked or freed twice |
 | [Tests that can catch the mistakes of work on speed](tests-for-speed-work.md) | Dense windows, full frames and pinned digests, and the planted faults that they caught |

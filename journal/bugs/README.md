@@ -6,8 +6,18 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Open
 
-- [Under a lead, a light pair's loss is off behind cold links](light-pair-behind-cold-links.md)
-- [A sample forgets a backlog when routes change](sample-forgets-a-backlog.md)
+- [`check` left out the work of the long queues that a fade makes](check-misses-the-cost-of-a-fade.md)
+- [Hosts that wait for cores do not notice a thin link](crowded-hosts-hide-a-thin-link.md)
+- [A deserted run stays a draft after one lost disk and one dropped host](deserted-run-stays-a-draft.md)
+- [A dropped host that has met nobody since gives an earlier run as `last`](dropped-host-that-met-nobody-gives-an-earlier-last.md)
+- [After a host is lost, the ended live page's pairs differ from the result](ended-live-page-keeps-what-it-heard.md)
+- [Frames for an old hardware address are lost, and read `delivered`](frames-for-an-old-hardware-address.md)
+- [A translated packet that leaves no trace is `delivered`, though it is lost](lan-row-wrong-when-tracking-shows-nothing.md)
+- [Other users' downloads gave BBR a standing queue](other-downloads-fill-bbrs-queue.md)
+- [Pairs of packets arrive closer than the model says](packet-pairs-arrive-too-close.md)
+- [A sweep counts a run whose program failed and exited 0](sweep-counts-a-silent-failure.md)
+- [Tagged frames can get a second row](tagged-frames-get-a-second-row.md)
+- [TCP is reordered on its way in](tcp-is-reordered-on-its-way-in.md)
 
 ## Limits of the design
 
@@ -560,3 +570,140 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep gave a throughput of 0 to a pair that an arm does not have](sweep-invents-zeros-for-absent-pairs.md)
 - [`last` passed over a draft that had been saved](last-passes-over-an-adopted-draft.md)
 - [A resumed sweep gave up as soon as its hosts restarted](resumed-sweep-gives-up-at-a-restart.md)
+
+## Fixed in 0.6.1
+
+- [A run's start read the whole store](a-start-reads-the-whole-store.md)
+- [Endpoints that an arm lacked had a throughput of 0](absent-endpoints-have-throughput-zero.md)
+- [An accepted event made a sampled result unreplayable](accepted-event-makes-a-sample-unreplayable.md)
+- [The advice on lumps was a dead end](advice-on-lumps-is-a-dead-end.md)
+- [The lead that `check` advised was used up](advised-lead-is-used-up.md)
+- [`run` refused the sample that was advised](advised-sample-is-refused.md)
+- [`skein check` did not give the exact check's cost](check-command-omits-the-checks-cost.md)
+- [`check` found no sample for a single call](check-finds-no-sample-for-one-call.md)
+- [The check saw no error in probes](check-ignores-traceroute.md)
+- [`check` passed an arm that could not run](check-misses-an-arms-mistake.md)
+- [`check` left out the memory of many events, and of reading a trace](check-misses-the-memory-of-large-inputs.md)
+- [`check` missed the worst pair](check-misses-the-worst-pair.md)
+- [A check on a matrix's `delay p99` could never pass](check-on-a-matrixs-p99-never-passes.md)
+- [The check passed a loss that was spread over many pairs](check-passes-a-loss-spread-over-many-pairs.md)
+- [`check` passed an image that `run` refused](check-passes-an-image-that-run-refuses.md)
+- [A sweep began with an arm that no run accepts](check-passes-slack-without-lead.md)
+- [A city with an unknown country got a misleading hint](city-in-an-unknown-country.md)
+- [`cluster up` wrote a host's key to `$TAPE`](cluster-up-writes-keys-to-tape.md)
+- [Pings stamped in whole seconds lost their losses](coarse-ping-times-lose-the-losses.md)
+- [Ctrl-C waited for an image's unpacking](ctrl-c-waits-for-an-images-unpacking.md)
+- [Nothing heeded a stop until a whole lead was worked out](ctrl-c-waits-for-the-whole-lead.md)
+- [Source-routed segments that skein cut had wrong checksums](cut-segments-get-a-wrong-checksum.md)
+- [`cluster down` could not save a run on hosts that were due to restart](down-cannot-save-before-a-restart.md)
+- [A replaced machine that came back ended healthy runs](dropped-host-cuts-live-runs-short.md)
+- [A dropped host deleted a run that had been restored](dropped-host-deletes-a-restored-run.md)
+- [Debian 12's own kernel was never steered](eight-downloads-are-late-before-linux-6.6.md)
+- [An image with `ENTRYPOINT [""]` did not start](empty-entry-point-is-run.md)
+- [After a stop, the check left out the largest errors](end-with-hides-the-largest-errors.md)
+- [Images shared the machine's /dev/log](endpoints-images-share-one-dev-log.md)
+- [`replay --exact` kept a sampled run's routing](exact-replay-keeps-sampled-answers.md)
+- [Examples left `lag_ns` out of a packet's delay](examples-leave-out-the-lag.md)
+- [`skein exec` dropped what a child printed after its command had ended](exec-drops-a-background-childs-output.md)
+- [A flow near a packet a nanosecond offered a quarter too little](fast-flow-sends-a-quarter-too-little.md)
+- [A firewall turned a device's outage into a hidden delay](firewall-holds-packets-for-a-down-device.md)
+- [An application that forked to the limit ended a run of root's](forking-application-ends-a-roots-run.md)
+- [Packets for a port that was forwarded to a dead device were `delivered`](forwarded-port-to-a-dead-device-is-delivered.md)
+- [Gateways past a satellite's 250 lost all their traffic under `valid`](gateways-crowded-off-a-satellite.md)
+- [Halyard's download was 3 ms off under a sample](halyard-sample-is-3-ms-off-under-valid.md)
+- [`cluster up --here` checked nothing](here-ignores-verify.md)
+- [A host that stepped back to an old file ended a live run](host-back-on-an-old-file-ends-a-live-run.md)
+- [Hosts crashed as a run's edge was destroyed](hosts-crash-after-a-run.md)
+- [What an application printed to /proc/1/fd/1 was lost](image-output-by-proc-1-is-lost.md)
+- [Without root, an image's root owned none of its files](image-root-owns-none-of-its-files.md)
+- [An image's own proxy variables were removed](images-own-proxy-variables-are-removed.md)
+- [Endpoints shared /etc/gai.conf and /etc/host.conf](images-share-one-gai-conf.md)
+- [`killall` in an image ended other endpoints' programs](killall-in-an-image-ends-other-endpoints-programs.md)
+- [A result was `valid` though an application's file was gone](latest-revision-is-valid-without-its-output.md)
+- [With a lead, `nodes.csv` counted both sides of a partition](lead-counts-both-sides-of-a-partition.md)
+- [A lead counted traffic after the run's stop](lead-counts-traffic-after-the-runs-end.md)
+- [A lead forgot a backlog that real packets had built](lead-forgets-a-backlog-that-real-packets-built.md)
+- [A lead forgot traffic that was still on its way](lead-forgets-traffic-on-its-way-after-its-stop.md)
+- [A lead lost the load as a link turned hot](lead-loses-the-load-as-a-link-turns-hot.md)
+- [A lead lost too few at an overloaded link](lead-loses-too-few-at-an-overloaded-link.md)
+- [A lead missed a burst between two summaries](lead-misses-a-burst-between-summaries.md)
+- [A lead missed the drops of a short queue](lead-misses-drops-at-a-short-queue.md)
+- [With a lead, thousands of listed pairs stopped a run](lead-with-many-pairs-falls-behind.md)
+- [Under a lead, a light pair's loss is off behind cold links](light-pair-behind-cold-links.md)
+- [A link passed at most one packet a nanosecond, whatever its rate](link-passes-only-one-packet-a-nanosecond.md)
+- [A live event escaped slack's verdict](live-event-escapes-slacks-verdict.md)
+- [The handover of a long queue got a healthy host cut off](long-uplink-queue-loses-a-healthy-host.md)
+- [A looped ping log kept only its first run](looped-ping-log-keeps-only-its-first-run.md)
+- [A loop of ping read an outage as a pause](looped-ping-reads-an-outage-as-a-pause.md)
+- [A matrix took a gateway for a group](matrix-end-takes-gateway-before-group.md)
+- [Letter case counted in accented letters](matrix-letter-case-stops-at-accents.md)
+- [A matrix took an endpoint's name for a city](matrix-takes-an-endpoint-for-a-city.md)
+- [Stores in memory, or on one NVMe drive, counted as three disks](memory-counts-as-a-disk.md)
+- [Hosts that had yet to hear of a new one concluded its run](new-hosts-live-run-is-concluded.md)
+- [`--no-moves` left hosts without satellites](no-moves-leaves-hosts-without-satellites.md)
+- [A number in a variable could not be an image's argument](number-variable-in-image-args-is-refused.md)
+- [More seeds for one arm of a sweep over images were refused](one-arm-of-an-image-sweep-is-refused.md)
+- [A host with a former file called one copy saved](one-copy-is-saved-on-three-hosts.md)
+- [One record of over 64 MiB aborted its host](one-large-record-aborts-the-host.md)
+- [Other users' downloads halved a flow's acknowledgements](other-downloads-halve-a-flows-acks.md)
+- [A wait for a core was put down to load](other-work-blamed-on-load.md)
+- [A run of listed packets never took over from a lost host](packets-run-never-takes-over.md)
+- [A pair's counters started again within a run](pair-counters-restart-within-a-run.md)
+- [One ping stood for a minute in which none was sent](pause-in-a-ping-log-holds-one-sample.md)
+- [The payloads of packets that a host had no room for were never freed](payloads-of-dropped-packets-pile-up.md)
+- [A ping log forgot the outages at its ends](ping-log-forgets-outages-at-its-ends.md)
+- [Replayed pings lost twice what the log did](ping-logs-holes-lose-twice.md)
+- [A pause beside lost pings became an outage](ping-pause-beside-losses-becomes-an-outage.md)
+- [Pings in flight became an outage with no end](pings-in-flight-become-an-endless-outage.md)
+- [What was printed after a disk error was stored, and left out](printed-output-after-a-disk-error-is-thrown-away.md)
+- [Python's `stop()` cut the check short](python-stop-cuts-the-check-short.md)
+- [Packets of one instant shared a draw of loss](random-loss-takes-whole-sends.md)
+- [skein dropped packets that a rule would have led past a device that was down](redirected-packets-are-dropped-by-skein.md)
+- [Recording buckets changed a lead's replay](replay-with-buckets-changes-a-lead.md)
+- [The report did not say that packets were rough](report-hides-rough-packets.md)
+- [`rm` freed no room during the scan](rm-frees-nothing-during-the-scan.md)
+- [`rm` removed a run that was under way on a new host](rm-takes-a-new-hosts-live-run.md)
+- [A route that ended with no news kept its options](route-that-ends-unannounced-keeps-its-options.md)
+- [A sample added delay on terminals' links](sample-adds-delay-on-terminals-links.md)
+- [A sample added loss on terminals' links](sample-adds-loss-on-terminals-links.md)
+- [Lost packets diluted a sample's estimate](sample-estimate-is-diluted-by-lost-packets.md)
+- [A sample gave a hot link the wrong load](sample-feeds-a-hot-link-the-wrong-load.md)
+- [A sample forgets a backlog when routes change](sample-forgets-a-backlog.md)
+- [A sample lost 30% for none after a change of routes](sample-loses-30-percent-for-none-after-a-route-change.md)
+- [A sample lost too many in outages](sample-loses-too-many-in-outages.md)
+- [A sample misled a controller](sample-misleads-a-controller.md)
+- [A sample shared a full satellite's loss wrongly](sample-misshares-full-satellites-between-sizes.md)
+- [A sample's noise set off the balancer](sample-noise-sets-off-the-balancer.md)
+- [A sample wrote past the end of a block on the heap](sample-overruns-the-heap.md)
+- [Under tini, dumb-init or `timeout` a program got SIGINT twice](second-sigint-under-tini-loses-the-results.md)
+- [A second sweep gave up on a busy cluster](second-sweep-gives-up-on-a-busy-cluster.md)
+- [Segments that were on time were joined, with GRO off](segments-are-joined-with-gro-off.md)
+- [With a short lead, a broken link made packets hundreds of milliseconds late](short-lead-has-no-detour.md)
+- [Slack lost too many](slack-loses-too-many.md)
+- [Slack moved the loss with nothing displaced](slack-loss-far-off-with-nothing-displaced.md)
+- [Slack mistimed the load that real packets met](slack-mistimes-the-load-that-real-packets-meet.md)
+- [Slack sent real packets a false burst in each slot](slack-sends-real-packets-a-false-burst-each-slot.md)
+- [Slack shifted packets past events](slack-shifts-packets-past-events.md)
+- [Slack spared packets at the run's ends](slack-spares-packets-at-the-runs-ends.md)
+- [With `split = "packet"`, a packet's path depends on other endpoints' packets](split-by-packet-depends-on-neighbours.md)
+- [A stall that outlasted the lead was not named](stall-under-a-lead-is-not-named.md)
+- [A stop kept an overloaded run going](stop-prolongs-an-overloaded-run.md)
+- [One host's death made the others abort](survivors-abort-after-a-host-is-killed.md)
+- [A sweep gave up on a named host that was repairing](sweep-gives-up-on-a-named-host-in-repair.md)
+- [A sweep's `inputs` failed on Linux 5.10](sweep-inputs-fail-on-linux-5.10.md)
+- [A sweep kept a group that could start nothing](sweep-keeps-a-group-with-a-full-disk.md)
+- [A mean left out the run with the large number](sweep-mean-drops-the-run-with-the-large-number.md)
+- [A sweep kept trying a host that was cut from its peers](sweep-retries-a-host-that-is-cut-off.md)
+- [A takeover waited for slots that are slow to build](takeover-waits-for-whole-flows.md)
+- [A thin link lost a healthy host](thin-link-loses-a-healthy-host.md)
+- [A translated ping log was refused](translated-ping-log-is-refused.md)
+- [Demands that never sent took a sweep's measures](unsent-demands-crowd-out-the-measures.md)
+- [A run that never started became `last`](unstarted-run-becomes-last.md)
+- [Hosts agreed to restart at an address that they lacked](up-exits-0-and-hosts-die-after-the-run.md)
+- [`cluster up` exited 0 over a damaged copy](up-exits-0-over-older-damage.md)
+- [Commands failed while hosts restarted themselves](up-fails-while-hosts-restart.md)
+- [During a run, `cluster up` exited 0 over missing copies](up-in-a-run-exits-0-over-missing-copies.md)
+- [A background user sent a second window as its packet number wrapped](users-packet-number-wraps.md)
+- [Checks of the store read cached pages](verify-reads-the-page-cache.md)
+- [Viewers' `stalled_ns` wrapped at 2^64](video-stall-time-wraps.md)
+- [A wider grid under slack reused no run](wider-grid-under-slack-reuses-nothing.md)

@@ -8,4 +8,4 @@
 
 **Fix.** None yet. Taking off only the delay that the stalls can explain was worked out, and not built. At 20% of stalls that is about one lookahead, which is most of what this link adds.
 
-**Test.** `tests/open_bugs/test_relief.py`.
+**Test.** `tests/open_bugs/test_relief.py`. Beside eight busy loops it failed 3 times in 3, and beside four it passed once.
