@@ -29,3 +29,7 @@ Halyard offline at scale 2.5 on 16 cores did 517, 568 and 501 M hops a second, a
 | That command's time | 17 to 18 s | 25 to 26 s, with the check |
 
 The first benchmark's 5% less offline did not come again. All 42 pairs passed the check in each of the three runs. The worst were 0.10 ms and 0.49 points off.
+
+## 9ffbef44 and 30184d13
+
+The new one also lets a link pass several packets in a nanosecond, which adds two vector operations to a hop. In six turns, Halyard offline did 521, 563, 545, 500, 555 and 600 M hops a second, and then 544, 598, 565, 543, 594 and 583. The digests were equal.
