@@ -22,6 +22,6 @@ Three of the four that were traced were faults of skein's.
 - [A wait for a core was put down to load](bugs/other-work-blamed-on-load.md).
 - [A thin link lost a healthy host](bugs/thin-link-loses-a-healthy-host.md).
 - `test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work` failed 8 times in 40 on cores of its own, with and without those fixes. The rest of the guest was busy, and its hypervisor took up to a third of the test's core. The failures that were read had lost 320 and 340 ms, which is more than the burst's own 290 ms. So that test and the one of a pause now have the whole machine.
-- The tests of a thin link's relief ran three hosts on four cores. On a busy guest the relief then [did not come](bugs/crowded-hosts-hide-a-thin-link.md), which is an open bug. Each of their hosts now has four cores, as on a machine of its own.
+- The tests of a thin link's relief ran three hosts on four cores. On a busy guest the relief then [did not come](bugs/crowded-hosts-hide-a-thin-link.md), which is an open bug. Those tests are now its own, unchanged and expected to fail. The system tests have the same steps with four cores for each host.
 
 **A wrong guess.** Owning a core was taken to mean having it. In a guest, what the hypervisor takes from one core grows with the load on the others.

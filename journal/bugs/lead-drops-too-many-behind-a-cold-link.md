@@ -20,3 +20,5 @@ That first fix was not enough. Where other traffic crossed the approaches and to
 The test also showed packets that were rough for no reason. A link is booked from when its packets leave their satellite's bucket, and a summary took that for a backlog of the link's own.
 
 **Tests.** `test_a_packet_keeps_the_gap_that_it_makes_on_its_way_to_a_full_queue`, `test_traffic_that_crosses_the_way_to_a_full_queue_closes_that_gap` and `test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt`.
+
+In 0.6.1 the estimate that marked these drops as `rough` was deleted with its test, since [the exact check](../the-exact-check.md) measures the error.

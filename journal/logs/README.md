@@ -21,6 +21,7 @@ What was run and found, kept as it was written. [The decisions](../README.md) ar
 
 ## Changed tests, read a second time
 
+- [The tests that 0.6.1 changed](changed-tests-of-0.6.1.md)
 - [Changed tests, checked independently](changed-tests-of-0.5.1.md)
 - [Changed tests since f127570a, file by file](changed-tests-since-f127570a.md)
 - [Changed tests and arguments since 7c64d223, checked independently](changed-tests-since-7c64d223.md)

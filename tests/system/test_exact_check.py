@@ -447,3 +447,17 @@ def test_an_offline_sweep_runs_only_the_exact_model(skein):
     skein("sweep", skein.write(ring(99)), "--offline", "--vary", "background.sample=1,0.5", "--out", out)
     first, second = (json.loads(file.read_text()) for file in out.glob("runs/*/summary.json"))
     assert first["exact"] and second["exact"] and first["synthetic"] == second["synthetic"]
+
+
+def test_a_run_is_inexact_if_chance_has_moved_a_long_queue(skein):
+    """On average lumps change little there, but in any one run they do."""
+    settings = ring(0, duration="1.5 s", isl={"rate": "1 Gbit/s", "queue": "200 ms"})
+    settings["traffic"][0] |= {"rate": "2.5 Gbit/s", "size": "1200 B", "start": "1 s", "stop": "1.06 s"}
+    packets = stream("e0", "e5", MS // 10, 1100 * MS, bytes=100)[10_000:]
+    verdicts = set()
+    for seed in 1, 2, 3:
+        settings["seed"] = seed
+        sampled = send(skein, settings | {"background": lumps(0.1)}, packets, expect=FINISHED)
+        if abs(mean_wait_ns(sampled) - mean_wait_ns(send(skein, settings, packets))) > MS / 2:
+            verdicts.add(sampled.summary["verdict"])
+    assert verdicts == {"inexact"}

@@ -73,7 +73,7 @@ def test_each_demand_and_each_entry_has_a_row_and_they_add_up(skein):
 
 
 @pytest.mark.parametrize(
-    "options", [("--hosts", 3), ("--set", "background.lead=200ms")], ids=["hosts", "lead"]
+    "options", [("--hosts", 3), ("--set", "background.lead=200ms", "--unchecked")], ids=["hosts", "lead"]
 )
 def test_the_table_is_the_same_however_it_is_run(skein, options):
     settings = with_matrix(skein, host_timeout="60 s")

@@ -68,18 +68,25 @@ def run_through(skein, lab, fault, victim, dilation):
     return run, result
 
 
-@like_three_machines
-@pytest.mark.parametrize(
-    "fault, victim, dilation",
-    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
-)
-def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
-    run, result = run_through(skein, machines(3).share_no_cores(), fault, victim, dilation)
+def assert_relief(skein, lab, fault, victim, dilation):
+    run, result = run_through(skein, lab, fault, victim, dilation)
     summary = result.summary
     assert (summary["sync"], summary["stopped"], result.hosts[victim]["satellites"]) == ("exact", None, [])
     assert victim in {move["from"] for move in summary["moves"]}
     replay = skein("replay", run.out, expect=FINISHED).stdout
     assert "synthetic digest: identical" in replay and re.search(r"packets: (\d+) of \1 identical", replay)
+
+
+@pytest.mark.parametrize(
+    "fault, victim, dilation", [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line)]
+)
+def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
+    assert_relief(skein, machines(3), fault, victim, dilation)
+
+
+@like_three_machines
+def test_a_host_with_a_thin_link_gives_all_its_satellites_away(skein, machines):
+    assert_relief(skein, machines(3).share_no_cores(), has_a_thin_link, "h2", 1)
 
 
 @needs_delay_line
@@ -128,7 +135,10 @@ def test_a_slow_host_is_relieved_after_the_first_is_lost(skein, machines):
 @pytest.mark.slow
 @pytest.mark.parametrize("end", ["eth0", "to-h2"], ids=["from-it", "to-it"])
 def test_a_thin_link_of_a_relieved_host_stops_no_run(skein, machines, end):
-    lab = machines(3).share_no_cores()
+    thin_a_relieved_hosts_link(skein, machines(3).share_no_cores(), end)
+
+
+def thin_a_relieved_hosts_link(skein, lab, end):
     lab.start()
     places = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
     settings = scenario(duration="22 s", endpoints=places, **background_load(100_000))
@@ -141,10 +151,11 @@ def test_a_thin_link_of_a_relieved_host_stops_no_run(skein, machines, end):
         else:
             lab.network.shell(command)
 
+    def is_relieved():
+        return not skein.wait_for_run_time(run, 0, *lab.options)["hosts"][2]["satellites"]
+
     skein.wait_for_run_time(run, 0.2, *lab.options)
     limit_to("4mbit")
-    wait_until(
-        lambda: not skein("status", "--json", *lab.options).json()["hosts"][2]["satellites"], "the relief"
-    )
+    wait_until(is_relieved, "the relief")
     limit_to("0.7mbit")
     assert run.result().summary["stopped"] is None

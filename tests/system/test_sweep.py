@@ -411,7 +411,8 @@ def test_a_group_with_a_full_disk_takes_the_spare_host(skein, machines):
     lab.use_small_disk("h0")
     lab.start()
     lab.fill_disk("h0")
-    sweep(skein, skein.write(loaded()), "--offline", "--seeds", "1-2", "--hosts", 3, *lab.options)
+    options = "--offline", "--seeds", "1-2", "--hosts", 3, *lab.options
+    sweep(skein, skein.write(loaded()), *options, expect=VALID)
     assert hosts_of_runs(skein) == [["h1", "h2", "h3"]] * 2
 
 

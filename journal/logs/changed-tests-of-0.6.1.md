@@ -1,0 +1,15 @@
+# The tests that 0.6.1 changed
+
+A model that had written none of the changes read all 58 files of tests that lost a line between 9ffbef44 and 30184d13. It ran none.
+
+It found 30 as strict or stricter, and 23 rightly replaced, since the behaviour was changed on purpose. One more was acceptable: two tests of blame now have the whole machine. It found no promise weakened. These were weaker.
+
+| test | what was lost | outcome |
+|---|---|---|
+| Those of relief in `test_slow_machines.py` | They were given more cores, though they had failed through a bug of skein's | The two that had not failed are back on four cores. The thin link's are kept as they were, as that bug's tests |
+| `test_the_table_is_the_same_however_it_is_run[lead]` | Offline, both sides now ran the exact model | It has `--unchecked` |
+| `test_a_run_is_late_if_chance_has_moved_a_long_queue` | Deleted with the estimate | Back, and expects `inexact` |
+| `test_a_group_with_a_full_disk_takes_the_spare_host` | It accepted exit 4 | It asks for 0 |
+| `test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt` | Deleted | Restored for a try, it gets `inexact`, and fails on its marks. Those came from the deleted estimate, so it stays out |
+
+The first sample of a sweep with a full disk had three hosts, one of them full, and asked for exit 0. The reader agreed that no result can be saved there, and that the test on four hosts replaces it.
