@@ -12,7 +12,6 @@
 
 #include "base/courtesy.hh"
 #include "base/idle_poller.hh"
-#include "dataplane/scheduler/thread_plan.hh"
 
 // See proc(5). A thread or a process may end at any moment, and its files then read as empty.
 namespace skein {
@@ -32,16 +31,6 @@ Nanos wait_for_cores(const std::filesystem::path& thread) {
   int64_t ran_ns = 0, waited_ns = 0;
   std::ifstream{thread / "schedstat"} >> ran_ns >> waited_ns;
   return Nanos{waited_ns};
-}
-
-Nanos forwarding_threads_waited() {
-  Nanos sum{0};
-  for (const std::filesystem::path& thread : threads_of(kProcesses / "self")) {
-    std::string name;
-    std::ifstream{thread / "comm"} >> name;
-    if (name == kForwardingThreadName) sum += wait_for_cores(thread);
-  }
-  return sum;
 }
 
 // With that of the children that it has reaped. Its name, in brackets, may hold anything.
@@ -79,9 +68,11 @@ Nanos rise(Nanos& last, Nanos now) { return std::max(Nanos{0}, now - std::exchan
 void CrowdingMeter::add_to(std::span<Waits> seconds) {
   if (seconds.empty()) return;
   const Courtesy courtesy;
-  const Nanos crowded =
-      std::min(rise(waited_, forwarding_threads_waited()), rise(applications_ran_, descendants_ran()));
-  for (Waits& second : seconds) second.crowded = crowded / std::ssize(seconds);
+  Nanos unspent = rise(applications_ran_, descendants_ran());
+  for (Waits& second : seconds) {
+    second.crowded = std::min(second.queued, unspent);
+    unspent -= second.crowded;
+  }
 }
 
 Nanos CoreWaitMeter::read() {

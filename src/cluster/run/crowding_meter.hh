@@ -13,11 +13,11 @@ namespace skein {
 // ran. It is for a host whose applications may run on those cores.
 class CrowdingMeter {
  public:
-  // Shares out what happened since the last seconds.
+  // Shares out what they have run since the last seconds. The threads may have ended by now.
   void add_to(std::span<Waits> seconds);
 
  private:
-  Nanos waited_{0}, applications_ran_{0};
+  Nanos applications_ran_{0};
 };
 
 // How long this process has been held up by waiting for cores.
