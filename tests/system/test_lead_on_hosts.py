@@ -166,7 +166,7 @@ def test_a_real_time_run_outlives_a_host_that_falls_silent(machines, background)
 
 @pytest.mark.faults
 def test_packets_that_met_a_hole_in_the_background_are_rough(machines):
-    """A run with a table of packets takes no changes, so no host takes over and the hole stays."""
+    """The hole lasts until other hosts have taken over."""
     hosts = machines(3)
     hosts.start()
     table = write_table(
@@ -176,12 +176,12 @@ def test_packets_that_met_a_hole_in_the_background_are_rough(machines):
     run = hosts.skein.start_run(settings, "--offline", "--packets", table, *hosts.options)
     hosts.skein.wait_for_run_time(run, 1, *hosts.options)
     hosts.kill(["h1"])
-    wait_until(lambda: "lost h1" in hosts.hosts["h0"].output, "the loss")
-    result = stop_after(hosts, run, status(hosts)["time_ns"] / 1e9 + 2)
+    takeover = wait_until(lambda: status(hosts).get("takeovers"), "the takeover")[0]
+    lost, back = takeover["lost_ns"], takeover["back_ns"]
+    result = stop_after(hosts, run, back / 1e9 + 2)
     assert {bool(row["rough"]) for row in delivered(result, 0, 500 * MS)} == {False}
-    assert {bool(row["rough"]) for row in delivered(result, result.hosts["h1"]["down_at_ns"] + 200 * MS)} == {
-        True
-    }
+    assert {bool(row["rough"]) for row in delivered(result, lost + 100 * MS, back + 100 * MS)} == {True}
+    assert {bool(row["rough"]) for row in delivered(result, back + 200 * MS)} == {False}
 
 
 @pytest.mark.faults
