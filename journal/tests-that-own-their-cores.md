@@ -8,7 +8,7 @@
 |---|---|---|
 | As it was: only those marked `alone` | 48 of 2,898 | The system tests took 13 minutes on 32 cores |
 | Every test owns the four cores that it sees | All | Not built. Eight at a time, they would take about 30 minutes, by their noted durations |
-| **Those that depend on the clock** | 524 of 2,901 | Chosen |
+| **Those that depend on the clock** | 524 of 2,901 | Chosen. With the tests of later fixes they are 610, and take 16 minutes |
 | Trying a failed test again, or wider limits | | Ruled out: both hide the product's own faults |
 
 `faults` and `no_moves` now imply `alone`, since such a test counts on `host_timeout` and on its hosts' pace. The rest were found by reading each test's source, with its helpers', for sleeps, pauses, cuts, clocks and times of release. A test that only accepts `late` as one outcome of several was left. An `alone` test sees only the cores that it owns.

@@ -70,6 +70,7 @@ def test_with_quiet_neighbours(skein, others):
     check_flows(skein, others)
 
 
+@pytest.mark.alone(cores=8)
 def test_with_busy_neighbours(any_user):
     check_flows(any_user, BUSY)
 
