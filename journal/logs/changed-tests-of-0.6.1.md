@@ -12,6 +12,6 @@ It found 30 as strict or stricter, and 23 rightly replaced, since the behaviour 
 | `test_a_group_with_a_full_disk_takes_the_spare_host` | It accepted exit 4 | It asks for 0 |
 | `test_a_drop_behind_a_cold_link_is_rough_until_the_pair_is_learnt` | Deleted | Restored for a try, it gets `inexact`, and fails on its marks. Those came from the deleted estimate, so it stays out |
 
-Two tests changed after that reading. `test_packets_that_met_a_hole_in_the_background_are_rough` had counted on the bug that a run with a table of packets never took over, and now expects the hole to end. `test_with_busy_neighbours` got eight cores.
+Two tests changed after that reading. `test_packets_that_met_a_hole_in_the_background_are_rough` had counted on the bug that a run with a table of packets never took over, and now expects the hole to end. `test_with_busy_neighbours` got eight cores. Another model read both. It found the first rightly replaced and the second weaker, so its form on four cores is kept among the tests of open bugs.
 
 The first sample of a sweep with a full disk had three hosts, one of them full, and asked for exit 0. The reader agreed that no result can be saved there, and that the test on four hosts replaces it.

@@ -7,7 +7,7 @@ import pytest
 from marks import open_bug
 from support.offline import MS, world
 from test_devices import datagrams_taken, ends_of_datagrams, on, send, start
-from test_neighbours import BUSY, IDLE, downloads
+from test_neighbours import BUSY, IDLE, check_flows, downloads
 
 
 def python(program):
@@ -118,3 +118,9 @@ def test_bbrs_queue_does_not_depend_on_its_neighbours(skein):
         return statistics.mean(row["wait_ns"] for row in rows)
 
     assert wait(BUSY) < wait(IDLE) + 2 * MS
+
+
+@open_bug("other-downloads-fill-bbrs-queue", is_steady=False)
+@pytest.mark.busy
+def test_acknowledgements_do_not_depend_on_neighbours_on_four_cores(skein):
+    check_flows(skein, BUSY)
