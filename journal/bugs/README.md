@@ -707,3 +707,4 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Checks of the store read cached pages](verify-reads-the-page-cache.md)
 - [Viewers' `stalled_ns` wrapped at 2^64](video-stall-time-wraps.md)
 - [A wider grid under slack reused no run](wider-grid-under-slack-reuses-nothing.md)
+- [`skein stop` failed when another run took its host's port](stop-meets-another-runs-host.md)

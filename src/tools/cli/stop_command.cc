@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/remark.hh"
+#include "cluster/transport/errors.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/running.hh"
 #include "tools/client/cluster_control.hh"
@@ -20,6 +21,9 @@ class StopCommand final : public Command {
     try {
       stop_and_wait(running_.watcher());
     } catch (const Unreachable&) {
+      if (running_.is_on_cluster()) throw;
+    } catch (const Refused&) {
+      // Without a cluster the hosts end with their run, and another run's may have their ports by now.
       if (running_.is_on_cluster()) throw;
     }
     if (running_.is_on_cluster()) name_unseen_hosts(running_.watcher(), status);
