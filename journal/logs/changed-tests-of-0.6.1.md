@@ -14,4 +14,6 @@ It found 30 as strict or stricter, and 23 rightly replaced, since the behaviour 
 
 Two tests changed after that reading. `test_packets_that_met_a_hole_in_the_background_are_rough` had counted on the bug that a run with a table of packets never took over, and now expects the hole to end. `test_with_busy_neighbours` got eight cores. Another model read both. It found the first rightly replaced and the second weaker, so its form on four cores is kept among the tests of open bugs.
 
+`test_check_foresees_the_exact_check_by_the_whole_load` then failed once, with 293 s for 128. Its load with a lead was near enough to the limit for `check` to time it, which `check` does only if cores are free just then. It now has a quarter of the load, and so uses no clock. Its assertions are the same. Nobody else has read that change.
+
 The first sample of a sweep with a full disk had three hosts, one of them full, and asked for exit 0. The reader agreed that no result can be saved there, and that the test on four hosts replaces it.

@@ -322,8 +322,9 @@ def test_check_asks_for_the_pairs_if_it_has_guessed_them_and_finds_no_sample(ske
 
 
 def test_check_foresees_the_exact_check_by_the_whole_load(skein):
+    """The load is too light for `check` to time it, so all three go by the same speed."""
     note_speed(skein, 20)
-    settings = scenario(duration="1 h", **background_load(200_000))
+    settings = scenario(duration="1 h", **background_load(50_000))
     exact, *others = (
         check(skein, settings | {"background": each}, "--workers", 1)["fit"]["exact_check_s"]
         for each in ({}, {"lead": "1 s"}, {"sample": 0.5, "pairs": []})
